@@ -96,6 +96,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     return session == nullptr ? TimePoint() : session->membership.GetLeaseDeadline();
   }
 
+  InodeNumber FindCachedParent(InodeNumber file) const override {
+    const Session* session = runner_.GetSession();
+    const auto cached = session == nullptr ? nullptr : session->inodes.Find(file);
+    if (!cached) return 0;
+    return cached->last_parent != 0 ? cached->last_parent : cached->inode.parent;
+  }
+
   std::string DescribePath(InodeNumber inode) const override {
     const Session* session = runner_.GetSession();
     return ConvertToDisplayPath(session == nullptr ? fmt::format("<inode {}>", inode)

@@ -47,6 +47,9 @@ struct InterruptedWritesPage {
 // Every node runs one, with or without a mount, because it also runs the lock client and recovery.
 class NodeFileSystem : public FileSystem {
  public:
+  // The directory through which this node last reached `file`, or 0 if that is not cached.
+  virtual InodeNumber FindCachedParent(InodeNumber file) const = 0;
+
   // Starts to use a new incarnation, which joined with GetAwaitedIncarnation. `local_server` is
   // null on a node without a disk.
   virtual void Attach(cluster::Membership& membership, block::BlockClient& blocks,

@@ -57,6 +57,13 @@ Task<Result<monitor::Json>> GetActivityTotals(Monitor& monitor, monitor::Json /*
   co_return EncodeAsJson(monitor.observer.SampleTotals());
 }
 
+Task<Result<monitor::Json>> GetRankings(Monitor& monitor, monitor::Json /*request*/) {
+  const monitor::ClusterActivity activity = CO_TRY(co_await monitor.observer.GetRecentActivity());
+  const cluster::ClusterMap* map = monitor.observer.GetMap();
+  if (map == nullptr) co_return MakeError(ErrorCode::kUnavailable, "the node is not a member");
+  co_return monitor::ConvertRankingsToJson(activity, *map);
+}
+
 Task<Result<monitor::Json>> GetWebLink(Monitor& monitor, monitor::Json /*request*/) {
   co_return monitor::Json{
       {"url", CO_TRY(monitor.web.GetUrl()) + "#key=" + monitor.web.GetViewKey()}};
@@ -89,6 +96,7 @@ AdminCommands MakeMonitorCommands(Monitor& monitor) {
           {"stats", bind(GetMetrics, true)},
           {"activity", bind(GetActivityTotals, true)},
           {"info", bind(InspectPath, true)},
+          {"top", bind(GetRankings, false)},
           {"web", bind(GetWebLink, false)}};
 }
 

@@ -22,6 +22,20 @@ double ComputeRate(uint64_t count, Duration interval) {
   return std::round(10 * count / (interval / 1.0s)) / 10;
 }
 
+Json AddRates(Json row, const fuse::CallerLoad& load, Duration interval) {
+  row["requests_per_second"] = ComputeRate(load.request_count, interval);
+  row["read_bytes_per_second"] = ComputeRate(load.read_bytes, interval);
+  row["written_bytes_per_second"] = ComputeRate(load.written_bytes, interval);
+  return row;
+}
+
+fuse::CallerLoad GetLoad(const NodeActivity& node) {
+  static_assert(kActivityCounterNames[0] == "requests" &&
+                kActivityCounterNames[2] == "read_bytes" &&
+                kActivityCounterNames[3] == "written_bytes");
+  return {node.counters[0], node.counters[2], node.counters[3]};
+}
+
 }  // namespace
 
 ActivityCounters ReadActivityCounters(const Metrics& metrics) {
@@ -59,8 +73,10 @@ ClusterActivity MergeReports(const std::vector<std::pair<NodeId, ActivityReport>
   ActivityReport& total = activity.total;
   total.interval = interval;
   std::map<fs::InodeNumber, BusyDirectory> directories;
+  std::vector<std::pair<NodeId, TopCallers>> callers;
   for (const auto& [id, report] : reports) {
     if (report.interval > interval * 3 / 2) continue;
+    callers.emplace_back(id, report.callers);
     activity.nodes.push_back({id, report.counters, report.stalled_request_count});
     std::ranges::transform(total.counters, report.counters, total.counters.begin(), std::plus());
     total.stalled_request_count += report.stalled_request_count;
@@ -77,6 +93,7 @@ ClusterActivity MergeReports(const std::vector<std::pair<NodeId, ActivityReport>
     }
   }
   total.directories = SelectBusiest(std::move(directories));
+  total.callers = MergeCallers(callers);
   return activity;
 }
 
@@ -111,15 +128,46 @@ Json ConvertActivityToJson(const ClusterActivity& activity, bool includes_paths)
   }
   Json nodes = Json::array();
   for (const NodeActivity& node : activity.nodes) {
-    static_assert(kActivityCounterNames[0] == "requests");
-    nodes.push_back({{"id", node.id},
-                     {"requests_per_second", ComputeRate(node.counters[0], total.interval)},
-                     {"stalled_request_count", node.stalled_request_count}});
+    nodes.push_back(
+        {{"id", node.id},
+         {"requests_per_second", ComputeRate(GetLoad(node).request_count, total.interval)},
+         {"stalled_request_count", node.stalled_request_count}});
   }
   Json result = ConvertRatesToJson(total);
   result["time_milliseconds"] = activity.wall_time / 1ms;
   result["directories"] = std::move(directories);
   result["nodes"] = std::move(nodes);
+  return result;
+}
+
+Json ConvertRankingsToJson(const ClusterActivity& activity, const cluster::ClusterMap& map) {
+  const Duration interval = activity.total.interval;
+  const auto get_node_name = [&map](NodeId id) {
+    const auto node = map.nodes.find(id);
+    return node == map.nodes.end() ? std::to_string(id) : node->second.name;
+  };
+  Json result = {{"nodes", Json::array()},
+                 {"users", Json::array()},
+                 {"processes", Json::array()},
+                 {"directories", ConvertActivityToJson(activity, true).at("directories")}};
+  std::vector<NodeActivity> nodes = activity.nodes;
+  std::ranges::sort(nodes, std::greater(),
+                    [](const NodeActivity& node) { return GetLoad(node).GetCost(); });
+  for (const NodeActivity& node : nodes) {
+    result["nodes"].push_back(
+        AddRates({{"name", get_node_name(node.id)}}, GetLoad(node), interval));
+  }
+  for (const UserLoad& user : activity.total.callers.users) {
+    result["users"].push_back(
+        AddRates({{"uid", user.uid}, {"node_count", user.node_count}}, user.load, interval));
+  }
+  for (const ProcessLoad& process : activity.total.callers.processes) {
+    result["processes"].push_back(AddRates({{"node", get_node_name(process.node)},
+                                            {"pid", process.pid},
+                                            {"uid", process.uid},
+                                            {"name", EscapeName(process.name)}},
+                                           process.load, interval));
+  }
   return result;
 }
 

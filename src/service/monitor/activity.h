@@ -1,11 +1,13 @@
-// What the nodes did in the last moments, for the web page.
+// What the nodes did in the last moments, for the web page and `wutong top`.
 #pragma once
 
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_map.h"
 #include "fuse/request_statistics.h"
 #include "monitor/json.h"
+#include "monitor/top_callers.h"
 #include "rpc/rpc_endpoint.h"
 
 namespace wutong::monitor {
@@ -26,11 +28,14 @@ struct BusyDirectory {
 
 // Of one node, since its previous report.
 struct ActivityReport {
+  static constexpr size_t kBaseFieldCount = 5;
+
   Duration interval{};
   ActivityCounters counters{};
   uint64_t stalled_request_count = 0;
   fuse::OperationLatencies latencies;
   std::vector<BusyDirectory> directories;
+  TopCallers callers;
 };
 
 struct NodeActivity {
@@ -68,5 +73,7 @@ ClusterActivity MergeReports(const std::vector<std::pair<NodeId, ActivityReport>
 Json ConvertRatesToJson(const ActivityReport& report);
 // Adds the nodes and the directories. Without `includes_paths`, each "path" is null.
 Json ConvertActivityToJson(const ClusterActivity& activity, bool includes_paths);
+// Returns the nodes, users, processes and directories, each in descending order of load.
+Json ConvertRankingsToJson(const ClusterActivity& activity, const cluster::ClusterMap& map);
 
 }  // namespace wutong::monitor

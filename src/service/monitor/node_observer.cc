@@ -102,7 +102,8 @@ ActivityReport NodeObserver::SampleTotals() {
 Task<Result<ActivityReport>> NodeObserver::TakeReport() {
   const ActivityReport totals = SampleTotals();
   ActivityReport report = SubtractTotals(totals, std::exchange(reported_totals_, totals));
-  for (const auto [inode, count] : statistics_->directories.TakeTopItems(kReportedDirectoryCount)) {
+  statistics_->sampling_end = loop_.GetTime() + kMaxInterval;
+  for (const auto [inode, count] : TakeBusiestDirectories()) {
     std::string path = node_.GetFileSystem().DescribePath(inode);
     if (path.size() > kMaxReportedPathLength) {
       // A name has at most 255 bytes, so a separator follows, and no character is split.
@@ -110,7 +111,28 @@ Task<Result<ActivityReport>> NodeObserver::TakeReport() {
     }
     report.directories.push_back({inode, std::move(path), count});
   }
+  report.callers = co_await RunBlocking(
+      [threads = std::exchange(statistics_->callers, {})] { return SummarizeCallers(threads); });
   co_return report;
+}
+
+// A write counts for the directory of its file.
+std::vector<fuse::TopInodeSketch::Item> NodeObserver::TakeBusiestDirectories() {
+  std::map<fs::InodeNumber, uint64_t> counts;
+  for (const auto [inode, count] : statistics_->directories.TakeTopItems(kReportedDirectoryCount)) {
+    counts[inode] = count;
+  }
+  for (const auto& [file, count] : std::exchange(statistics_->file_write_counts, {})) {
+    if (const fs::InodeNumber parent = node_.GetFileSystem().FindCachedParent(file)) {
+      counts[parent] += count;
+    }
+  }
+  std::vector<fuse::TopInodeSketch::Item> items;
+  items.reserve(counts.size());
+  for (const auto& [inode, count] : counts) items.push_back({inode, count});
+  std::ranges::sort(items, std::greater(), &fuse::TopInodeSketch::Item::count);
+  items.resize(std::min(items.size(), kReportedDirectoryCount));
+  return items;
 }
 
 Task<Result<ClusterActivity>> NodeObserver::QueryCollector() {

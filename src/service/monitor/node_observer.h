@@ -37,6 +37,7 @@ class NodeObserver {
 
  private:
   Task<Result<ActivityReport>> TakeReport();
+  std::vector<fuse::TopInodeSketch::Item> TakeBusiestDirectories();
   Task<Result<ClusterActivity>> QueryCollector();
   Task<Result<ClusterActivity>> CollectActivity();
   Task<ClusterActivity> PollNodes();

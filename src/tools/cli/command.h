@@ -17,6 +17,7 @@ void AddTokenCommand(CLI::App& app);
 void AddMountCommands(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddStatsCommand(CLI::App& app);
+void AddTopCommand(CLI::App& app);
 void AddDfCommand(CLI::App& app);
 void AddDuCommand(CLI::App& app);
 void AddInfoCommand(CLI::App& app);

@@ -31,6 +31,7 @@ int main(int argc, char** argv) {
   wutong::cli::AddMountCommands(app);
   wutong::cli::AddStatusCommand(app);
   wutong::cli::AddStatsCommand(app);
+  wutong::cli::AddTopCommand(app);
   wutong::cli::AddRemoveCommand(app);
   wutong::cli::AddDfCommand(app);
   wutong::cli::AddDuCommand(app);
