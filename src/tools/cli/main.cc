@@ -2,6 +2,7 @@
 
 #include "bench/bench_commands.h"
 #include "cli/command.h"
+#include "cli/snapshot_command.h"
 
 namespace {
 
@@ -37,6 +38,7 @@ int main(int argc, char** argv) {
   wutong::cli::AddDuCommand(app);
   wutong::cli::AddInfoCommand(app);
   wutong::cli::AddDoctorCommand(app);
+  wutong::cli::AddSnapshotCommands(app);
   wutong::cli::AddFsckCommand(app);
   wutong::cli::AddAcceptLossCommand(app);
   wutong::cli::AddInterruptedCommand(app);

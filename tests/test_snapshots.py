@@ -1,0 +1,131 @@
+"""Snapshots on real mounts, and the shell blocks of docs/snapshots.md."""
+
+import errno
+import json
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from local_cluster import WUTONG, run_wutong, wait_until
+from posix_support import MIB, get_errno, requires_root, run_as_user
+
+pytestmark = requires_root
+
+NOBODY = 65534
+MANUAL = Path(__file__).parents[1] / "docs" / "snapshots.md"
+
+
+@pytest.fixture
+def snapshot_directory(cluster):
+    directory = cluster.directory / "snapshots"
+    directory.mkdir()
+    yield directory
+    subprocess.run(["umount", "--lazy", directory], check=False, timeout=60)
+
+
+def list_differences(source, copy):
+    """Returns what a complete rsync would change in `copy`."""
+    command = ["rsync", "-aHAXcin", "--delete", f"{source}/", f"{copy}/"]
+    return subprocess.run(command, check=True, capture_output=True, timeout=60).stdout.splitlines()
+
+
+def test_manual(cluster, snapshot_directory):
+    farm, peer, _ = cluster.mounts
+    backup = cluster.directory / "backup"
+    dragon = peer / "assets" / "dragon"
+    dragon.mkdir(parents=True)
+    contents = {f"{index}.usd": os.urandom(index * 100) for index in range(100)}
+    contents["large.usd"] = os.urandom(3 * MIB + 1)
+    for name, data in contents.items():
+        (dragon / name).write_bytes(data)
+    (dragon / "latest").symlink_to("large.usd")
+    os.setxattr(dragon / "7.usd", "user.color", b"red")
+
+    paths = {"/farm": farm, "/snapshots": snapshot_directory, "/backup": backup,
+             "/tmp/changes": cluster.directory / "changes"}
+    for block in re.findall(r"```sh\n(.*?)```", MANUAL.read_text(), re.DOTALL):
+        script = re.sub("|".join(paths), lambda match: str(paths[match[0]]), block)
+        subprocess.run(["bash", "-ec", script.replace("wutong ", f"{WUTONG} ")], check=True,
+                       timeout=120)
+
+    assert {name: (dragon / name).read_bytes() for name in contents} == contents
+    assert os.readlink(dragon / "latest") == "large.usd"
+    assert os.getxattr(dragon / "7.usd", "user.color") == b"red"
+    assert list_differences(snapshot_directory / "tuesday", backup) == []
+    assert not (snapshot_directory / "monday").exists()
+    assert run_wutong("fsck", farm).returncode == 0
+
+
+def test_incremental_backup_equals_the_newer_snapshot(cluster, snapshot_directory):
+    farm, peer, _ = cluster.mounts
+    backup = cluster.directory / "backup"
+
+    def run_script(script):
+        subprocess.run(["bash", "-ec", script], cwd=peer, check=True, timeout=60)
+
+    run_script("mkdir -p a/b to_file replaced/old gone/deep; echo 1 > a/b/f; echo 1 > to_directory;"
+               "echo 1 | tee to_file/f gone/deep/f same_size linked '#name'; ln linked a/link")
+    run_wutong("snapshot", "create", farm, "old")
+    run_wutong("snapshot", "mount", farm, snapshot_directory)
+    subprocess.run(["rsync", "-aHAX", f"{snapshot_directory}/old/", backup], check=True, timeout=60)
+    run_script("mv a/b moved; rm -r to_file to_directory gone replaced; echo 2 > to_file;"
+               "mkdir -p to_directory/d replaced/new; echo 2 | tee linked '#name' $'new\\nline';"
+               "echo 2 > new; touch -r same_size new; mv new same_size; chmod 700 a")
+    run_wutong("snapshot", "create", farm, "new")
+    names = subprocess.run([WUTONG, "snapshot", "diff", farm, "old", "new", "--names", "-0"],
+                           check=True, capture_output=True, timeout=60).stdout
+    subprocess.run(["rsync", "-aHAX", "--ignore-times", "--from0", "--files-from=-",
+                    "--delete-missing-args", "--force", f"{snapshot_directory}/new/", backup],
+                   input=names, check=True, timeout=60)
+    assert list_differences(snapshot_directory / "new", backup) == []
+    assert list_differences(snapshot_directory / "new", peer) == []
+
+
+def test_mount_is_read_only_and_has_the_permissions_of_its_moment(cluster, snapshot_directory):
+    farm = cluster.mounts[0]
+    for name, mode in ("public", 0o644), ("private", 0o600), ("granted", 0o600):
+        (farm / name).write_text(name)
+        (farm / name).chmod(mode)
+    subprocess.run(["setfacl", "-m", f"u:{NOBODY}:r", farm / "granted"], check=True, timeout=60)
+    run_wutong("snapshot", "create", farm, "first")
+    (farm / "private").chmod(0o644)
+    run_wutong("snapshot", "create", farm, "second")
+    run_wutong("snapshot", "mount", cluster.mounts[1], snapshot_directory)
+    first = snapshot_directory / "first"
+
+    def can_read(path):
+        return run_as_user(NOBODY, "cat", path).returncode == 0
+
+    assert [can_read(first / name) for name in ("public", "private", "granted")] == [1, 0, 1]
+    assert can_read(snapshot_directory / "second" / "private")
+    assert not (first / "public").samefile(snapshot_directory / "second" / "public")
+    assert get_errno((first / "public").unlink) == errno.EROFS
+
+    cluster.stop_node(1)
+    cluster.start_node(1)
+    wait_until(lambda: get_errno(os.listdir, first) != errno.EIO)
+    with open(first / "private") as file:
+        run_wutong("snapshot", "delete", farm, "first", "--wait")
+        assert get_errno(file.read) == errno.ESTALE
+    assert os.listdir(snapshot_directory) == ["second"]
+
+
+def test_bad_requests_name_their_cause(cluster):
+    farm = cluster.mounts[0]
+    run_wutong("snapshot", "create", farm, "first")
+    for arguments, cause in [(("create", farm, "first"), "exists"),
+                             (("create", farm, "a/b"), "no snapshot name"),
+                             (("delete", farm, "absent"), "no snapshot named"),
+                             (("diff", farm, "first", "absent"), "no snapshot named"),
+                             (("schedule", farm, "--hourly", "1000"), "at most"),
+                             (("mkdir-excluded", cluster.directory / "cache"), "not on a Wutong")]:
+        result = run_wutong("snapshot", *arguments, check=False)
+        assert result.returncode == 1 and cause in result.stderr, result.stderr
+    result = run_as_user(NOBODY, shutil.copy(WUTONG, cluster.directory), "snapshot", "list", farm)
+    assert "only for root" in result.stderr
+    (snapshot,) = json.loads(run_wutong("snapshot", "list", farm, "--json").stdout)
+    assert (snapshot["name"], snapshot["state"]) == ("first", "ready")
