@@ -34,5 +34,6 @@ Simulated: 7 storage nodes and a diskless one, 8 publishes/s each, with the kern
 | A diskless node's round trips take 200 ms; the rule is the early release alone | 295 | Under 50 | Not recorded |
 
 **Wrong guess.** A controller's own late answers were expected to reveal its slow link. They do so only through etcd, and the simulation found a p99 of 3.6 s. The controllers are now told to measure when two nodes' heartbeats are late.
+That alone missed a starved controller whose pauses fell inside the time for which it held each heartbeat, so both triggers remain.
 
 **Not built.** Moving etcd's leadership, minimum lock modes for a slow node, and leaving write sets whose background writes lag.

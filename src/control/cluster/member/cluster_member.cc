@@ -390,7 +390,10 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
     co_return;
   }
   search_time_ = loop_.GetTime() + kSearchDelay;
-  latency_monitor_.RecordHeartbeatDelay(loop_.GetTime() - send_time - response->hold_time);
+  // A controller that gets too little CPU holds its own heartbeats for longer than a round.
+  const Duration hold_time =
+      options_.is_controller ? std::min(response->hold_time, kRoundInterval) : response->hold_time;
+  latency_monitor_.RecordHeartbeatDelay(loop_.GetTime() - send_time - hold_time);
   if (response->requests_measurement) latency_monitor_.RequestMeasurement();
   if (send_time > last_answered_time_) {
     last_answered_time_ = send_time;
