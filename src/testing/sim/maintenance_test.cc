@@ -129,7 +129,8 @@ TEST_F(MaintenanceTest, LossOfARemainingDiskLosesNothing) {
   farm_.KillNode(4, /*is_power_loss=*/true);
   farm_.RunFor(10s);
   for (auto& [path, contents] : tree_) {
-    farm_.Call(3, &PathClient::WriteFile, path, contents = path + contents);
+    contents += path;
+    farm_.Call(3, &PathClient::WriteFile, path, contents);
   }
   farm_.KillNode(3, /*is_power_loss=*/true);
   farm_.RunFor(10s);
