@@ -11,9 +11,10 @@
 namespace wutong::block {
 
 // Lists a prefix of `ranges`, which are ascending and disjoint, in at most a few thousand
-// summaries.
+// summaries. With a `throttle`, long listings count as background requests.
 Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<BlockRange> ranges,
-                                      Version first_version = 0);
+                                      Version first_version = 0,
+                                      BackgroundThrottle* throttle = nullptr);
 
 // Returns the digests of the children of all `parents`.
 Task<Result<std::vector<store::RangeDigest>>> ListChildDigests(store::BlockStore& store,
