@@ -7,7 +7,6 @@ namespace wutong::block {
 namespace {
 
 constexpr uint32_t kMaxSummaryCount = 4096;
-constexpr size_t kTypicalRowBytes = 256;
 
 // Reads a block that is larger than one background request.
 Task<Result<Block>> ReadInSlices(store::BlockStore& store, BackgroundThrottle& throttle,
@@ -22,9 +21,8 @@ Task<Result<Block>> ReadInSlices(store::BlockStore& store, BackgroundThrottle& t
 }  // namespace
 
 Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<BlockRange> ranges,
-                                      Version first_version, BackgroundThrottle* throttle) {
+                                      Version first_version) {
   RangeListing listing;
-  size_t unpaced_row_count = 0;
   size_t row_count = 0;
   for (BlockRange range : ranges) {
     while (range.count > 0) {
@@ -32,19 +30,8 @@ Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<Bloc
         listing.resume_number = range.first;
         co_return listing;
       }
-      const size_t page_size =
-          throttle == nullptr
-              ? kMaxSummaryCount
-              : std::min<size_t>(kMaxSummaryCount, throttle->GetRequestBytes() / kTypicalRowBytes);
-      Task<Result<store::SummaryPage>> request =
-          store.ListSummariesSince(range, page_size, first_version);
-      // A turn for each of many short ranges would take longer than their listing.
-      if (throttle != nullptr && unpaced_row_count >= page_size / 2) {
-        request = throttle->RunRequest(std::move(request),
-                                       std::exchange(unpaced_row_count, 0) * kTypicalRowBytes);
-      }
-      const store::SummaryPage page = CO_TRY(co_await request);
-      unpaced_row_count += page.summaries.size();
+      const store::SummaryPage page =
+          CO_TRY(co_await store.ListSummariesSince(range, kMaxSummaryCount, first_version));
       row_count += page.summaries.size();
       std::ranges::copy_if(page.summaries, std::back_inserter(listing.summaries),
                            [=](const auto& summary) { return summary.version >= first_version; });

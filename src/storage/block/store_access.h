@@ -11,10 +11,9 @@
 namespace wutong::block {
 
 // Lists a prefix of `ranges`, which are ascending and disjoint, in at most a few thousand
-// summaries. With a `throttle`, long listings count as background requests.
+// summaries.
 Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<BlockRange> ranges,
-                                      Version first_version = 0,
-                                      BackgroundThrottle* throttle = nullptr);
+                                      Version first_version = 0);
 
 // Returns the digests of the children of all `parents`.
 Task<Result<std::vector<store::RangeDigest>>> ListChildDigests(store::BlockStore& store,

@@ -87,11 +87,8 @@ rpc::ResponseTask<ListRangesRequest> ListRequestedRanges(ServerContext& server,
                                                          ListRangesRequest request) {
   CO_TRY(CheckLimit("range count", request.ranges.size(), request.kMaxRangeCount));
   for (const BlockRange range : request.ranges) CO_TRY(ValidateRange(range));
-  // A merge blocks its group.
-  BackgroundThrottle* const throttle =
-      request.context.kind == SyncKind::kResync ? server.throttle.get() : nullptr;
-  RangeListing listing = CO_TRY(co_await ListRanges(server.store, std::move(request.ranges),
-                                                    request.first_version, throttle));
+  RangeListing listing =
+      CO_TRY(co_await ListRanges(server.store, std::move(request.ranges), request.first_version));
   CO_TRY(CheckContext(server, request.context));
   listing.floor = server.store.GetFloor(request.context.group);
   co_return listing;
