@@ -4,17 +4,27 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "daemon/daemon.h"
 #include "daemon/node_keys.h"
 #include "etcd/etcd_supervisor.h"
 #include "fuse_linux/host_requirements.h"
 #include "host/memory.h"
+#include "real_runtime/priority_governor.h"
 
 namespace wutong::cli {
 namespace {
 
 constexpr uint32_t kMaxLocalNodeCount = 1000;
+
+// Many real-time nodes on one core starve their own callers: 100 on 4 cores published 30% fewer
+// files (journal/1423). Turn it on for a large cluster only if other programs use the cores.
+bool IsRealTimePriorityUseful(uint32_t node_count) {
+  constexpr int kMaxSmallNodeCount = 16;
+  return std::cmp_less_equal(node_count,
+                             std::max(kMaxSmallNodeCount, real_runtime::CountAllowedCpus()));
+}
 
 host::Path GetConfigPath(const host::Path& directory, size_t index) {
   return directory / "node" / std::to_string(index) / "wutong.toml";
@@ -72,6 +82,7 @@ Result<std::vector<config::NodeConfig>> MakeConfigs(const host::Path& directory,
                        .disk_prewrite_size = prewrite_size,
                        .mount_point = fmt::format("../../mnt/{}", index),
                        .memory_budget = ChooseMemoryBudget(node_count),
+                       .uses_realtime_priority = IsRealTimePriorityUseful(node_count),
                        // 600 nodes would hold 180,000 connections on one machine; see journal/166.
                        .connects_in_advance = false,
                        .web_address = addresses[node_count + index].ToString()});

@@ -1,0 +1,37 @@
+# The rest of the burst's loss
+
+**Problem.** With [settling fixed](1320-the-master-keeps-directory-times.md), 400 nodes of one machine published about 9,900 files/s into one directory. The target is 1.2 times the rate of 0.1.0. **It is missed.**
+
+## Where the CPU time goes
+
+100 nodes on four cores of a loaded machine, with disks on tmpfs; 16,000 files, each then read by the next node. One run each, before real-time priority existed.
+The machine is saturated, so the rate follows the CPU time: 2,839 against 1,258 files/s.
+
+| Sampled µs per file | 0.1.0 | Later | Share of the increase | Counts per file |
+| --- | --- | --- | --- | --- |
+| FUSE requests, the notifier and the watchdog | 163 | 415 | 44% | GETATTR 3.8 to 6.9, FLUSH 1 to 2, invalidations 0 to 2.2 |
+| Other threads and stacks without frames, mostly libcrypto | 93 | 167 | 13% | Connections 0.31 to 0.39; 0.1 are for probes |
+| Waiting for events | 118 | 185 | 12% | Sleeps 27 to 36; flushes 2.6 to 7.2 |
+| Readers that scan the whole directory | 0 | 44 | 8% | Scans 0.007 to 0.2 |
+| All else | 445 | 582 | 24% | Block writes 2.8 to 3.9; lock calls 4.1 to 4.7 |
+
+Saturation feeds itself, because batches are cut by time. A create whose `close` is 50 ms late costs a second log record (1.1 to 1.5 per file), and write-backs get smaller (0.25 to 0.46 per file).
+
+The scans came from readers that now get S after a settling, and loaded every stripe after eight misses. A directory that many nodes have written now needs eight misses per stripe, which gave 0.02 scans per file.
+
+**Wrong guess.** Pollers of an inline parent were the first suspect. The benchmark's parent is striped before the burst starts, so [that fix](1421-round-trips-of-a-publish.md) gains nothing here.
+
+## Real-time priority among many nodes of one machine
+
+400 nodes on a quiet machine of 32 cores, 128,000 files, in three alternating runs:
+
+| | Files/s | Longest publish, s |
+| --- | --- | --- |
+| 0.1.0 | 15,238; 17,256; 17,896 | 0.6; 0.5; 0.5 |
+| With real-time priority | 3,136; 3,848; 3,778 | 6.8; 5.1; 5.5 |
+
+In one run of `bench/many_nodes.py faults --nodes 400` with that build, health took 92 s to return after the pause, and the run was ended after 210 s.
+
+On the four cores, the priority alone took the rate from 1,228 to 853 files/s, in one run each. So `wutong local up` turns it off for many nodes. A farm has one node per machine, and keeps it.
+
+**Not tried.** Each bucket goes home in two writes that few other blocks share, which are over half of all block writes. A master could write its staged buckets home for all writers.
