@@ -35,9 +35,13 @@ def count_settled_directories(cluster):
 
 def test_last_writer_ends_estimates(shared_cluster, shared_directories):
     """Must be the first test, so that no earlier directory is settled meanwhile."""
-    earlier_count = count_settled_directories(shared_cluster)
-    for index in range(8):
-        (shared_directories[index % 2] / f"last{index}").touch()
+    earlier_count = None
+    # A settling before the last change would end the wait below too early.
+    while earlier_count != (count := count_settled_directories(shared_cluster)):
+        earlier_count = count
+        for index in range(8):
+            (shared_directories[index % 2] / f"last{index}").unlink(missing_ok=True)
+            (shared_directories[index % 2] / f"last{index}").touch()
     wait_until(lambda: count_settled_directories(shared_cluster) > earlier_count, timeout=150)
     now = time.time_ns()
     [times] = set(map(get_times, shared_directories))
