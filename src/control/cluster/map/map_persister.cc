@@ -132,7 +132,7 @@ MapPersister::MapPersister(EventLoop& loop, MapStorage& storage, const ClusterMa
 
 void MapPersister::RecordChange(const Buffer& encoded_delta) {
   delta_bytes_ += encoded_delta.size();
-  if (encoded_delta.empty() || delta_bytes_ > snapshot_bytes_ / 4) {
+  if (encoded_delta.empty() || delta_bytes_ > snapshot_bytes_) {
     snapshot_bytes_ = 0;
     deltas_.clear();
   } else {
