@@ -133,6 +133,10 @@ the [manual](../README.md#manual) describes the present.
 - [Blocked new connections](1302-blocked-new-connections.md)
 - [Votes while a controller is absent](1303-votes-while-a-controller-is-absent.md)
 - [Storage nodes witness write counters](1304-nodes-witness-write-counters.md)
+- [The last silent cases of restores](1460-rests-of-restores.md)
+- [Slow nodes measure themselves, and are demoted](1461-demotion-of-slow-nodes.md)
+- [A running master hands over its lock table](1462-handover-of-lock-tables.md)
+- [A wrong MTU, and a cut between racks](1463-cuts-and-large-packets.md)
 - [`node stop` copies last replicas, or refuses](1343-stop-copies-last-replicas.md)
 
 ### The kernel adapter
