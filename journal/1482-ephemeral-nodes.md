@@ -13,5 +13,6 @@
 
 Simulated, 60 storage and 40 ephemeral nodes, 200 publishes/s, one seed: with 200 replacements a minute, p99 was 2.1 ms, against 2.8 and 2.2 ms before and after.
 Each replacement took 3.4 epochs, and the CPU time of all nodes rose from 0.3 to 1.9 s per second. The simulation does not charge that to the latencies.
+With 150 and 350 nodes at 500 publishes/s, p99 was 2.6 ms against 3.3 ms, at three times the CPU time.
 
 **Not built.** Admitting a node together with its log group would save one of those epochs.

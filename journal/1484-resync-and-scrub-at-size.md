@@ -13,6 +13,8 @@
 | Today | 1.18 million | 0.8 | 5.1x | 5.2x |
 | The source's listings pass the throttle | The same | 2.2 | 1.36x | 1.67x |
 
+With every block stale, the resync took 48 s, and the read p99 was 1.12x, because the copies are throttled.
+
 I first blamed the returned disk's cold cache, but reads sent only to the sources were as slow. The paced variant is the commit "Pace the listings of a resync's source", which the next reverts:
 it still misses 1.25x, the target's own listing is unpaced, and it has not run on real disks. Each changed run lists a whole digest leaf of 4,096 numbers, so changes spread evenly would list everything.
 
