@@ -32,6 +32,8 @@ The scans came from readers that now get S after a settling, and loaded every st
 
 In one run of `bench/many_nodes.py faults --nodes 400` with that build, health took 92 s to return after the pause, and the run was ended after 210 s.
 
-On the four cores, the priority alone took the rate from 1,228 to 853 files/s, in one run each. So `wutong local up` turns it off for many nodes. A farm has one node per machine, and keeps it.
+That build also had other changes, so the cause is not established. On the four cores, the rates with and without the priority were 853 and 1,228. With a later governor, they were 884 and 786, and 1,134 and 1,087.
+The first pair was taken for proof too early: unrelated mounts of that machine made the watchdogs reread the mount table, which took up to 14% of the CPU time.
+`wutong local up` turns the priority off for many nodes, as it was when 9,900 were measured. A farm has one node per machine, and keeps it.
 
 **Not tried.** Each bucket goes home in two writes that few other blocks share, which are over half of all block writes. A master could write its staged buckets home for all writers.

@@ -18,8 +18,8 @@ namespace {
 
 constexpr uint32_t kMaxLocalNodeCount = 1000;
 
-// Many real-time nodes on one core starve their own callers: 100 on 4 cores published 30% fewer
-// files (journal/1423). Turn it on for a large cluster only if other programs use the cores.
+// The priority helps a node against renders. Many nodes on one core would only preempt their own
+// callers (journal/1423), so turn it on for a large cluster only if other programs use the cores.
 bool IsRealTimePriorityUseful(uint32_t node_count) {
   constexpr int kMaxSmallNodeCount = 16;
   return std::cmp_less_equal(node_count,
