@@ -46,9 +46,15 @@ On a shared machine with a load average near 100, with the cluster and its clien
 | --- | --- |
 | Drain beside publishes, locked counters, split appends and a busy mapper | 18 to 44 ms in 8 restarts, and 294 ms after a failed attempt in one |
 | From the drain's end until the node has joined again | 0.29 to 0.74 s in four restarts of controllers |
+| Longest call on a restarting controller, beside two busy mappers, two busy writers and a renamer | 0.69 to 0.87 s over six restarts, with no refusal |
+| The same workloads as in the first row, with all three controllers restarting at once | No error. The longest step took 2.3 s on the two nodes whose reports were read. |
 | The campaign, 4 nodes, 10 restarts, 92,172 operations | No violation and no failed call. The longest operation of each round took 0.85 to 2.06 s; several consist of many calls. |
 
 ## The crash is not covered
 
 It needs the handles, aliases and unanswered requests in shared memory at all times, and a watchdog that waits instead of failing requests. Every test that kills a node expects `ENOTCONN` at once, so those would change too.
 The code that restores views and nested mounts therefore stays.
+
+**A close that left its lock held.** A campaign of 5 nodes with restarts, kills and pauses (seed 4073639346) stalled in `flock` on two nodes.
+The successor dispatches the deferred requests before it has joined, and `HasFileLocks` asked only the session, which did not exist yet. So a `RELEASE` skipped the unlock, and the lock was then restored without a handle, and survived later restarts.
+The three queries of locks now also read the saved locks. The first version of `test_close_during_restart_releases_lock` passed on the old code: the `FLUSH` of a writable descriptor waits for the session, so its `RELEASE` came late enough. With read-only descriptors the old code hangs.

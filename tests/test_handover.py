@@ -10,12 +10,15 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from local_cluster import WUTONG, is_waiting_for_reply, run_wutong, wait_until
-from posix_support import get_errno, requires_root, run_command
+from posix_support import call_libc, get_errno, requires_root, run_command
 from remote_interpreter import RemoteInterpreter
 
 LOCK = "fcntl.flock(file, fcntl.LOCK_EX)"
@@ -103,6 +106,36 @@ def test_locks_and_their_waiters_continue(cluster):
         assert [waiter.read_result() for waiter in waiters] == ["b'guarded'"] * 2
 
 
+def test_close_during_restart_releases_lock(cluster):
+    """The successor receives the deferred closes before it has joined the cluster."""
+    is_finished = threading.Event()
+
+    def repeat_locks(name, lock_file):
+        # The close of a read-only descriptor needs no cluster.
+        mode = "rb" if lock_file is fcntl.flock else "rb+"
+        while not is_finished.is_set():
+            with open(cluster.mounts[2] / name, mode) as file:
+                lock_file(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                time.sleep(0.002)
+
+    lock_functions = {f"{function.__name__}{index}": function
+                      for function in (fcntl.flock, fcntl.lockf) for index in range(4)}
+    for name in lock_functions:
+        (cluster.mounts[2] / name).touch()
+    with ThreadPoolExecutor(len(lock_functions)) as pool:
+        loops = [pool.submit(repeat_locks, *item) for item in lock_functions.items()]
+        try:
+            for _ in range(3):
+                restart_node(cluster)
+        finally:
+            is_finished.set()
+    for loop in loops:
+        loop.result()
+    for name, lock_file in lock_functions.items():
+        with open(cluster.mounts[0] / name, "rb+") as file:
+            lock_file(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
 def test_lost_lock_stays_lost_and_crash_ends_kept_lock(cluster):
     mount = cluster.mounts[2]
     for name in ("lost", "kept"):
@@ -134,6 +167,21 @@ def test_working_directory_follows_move_by_peer(cluster):
         restart_node(cluster)
         (peer / "old/shot").rename(peer / "new/shot")
         wait_until(lambda: shell.evaluate_expression("os.getcwd()") == f"'{mount}/new/shot'", 10)
+
+
+def test_syncfs_waits_for_stores_after_restart(cluster):
+    path = cluster.mounts[2] / "image"
+    path.write_bytes(b"old")
+    descriptor = os.open(path, os.O_RDWR)
+    mapping = mmap.mmap(descriptor, 0)
+    restart_node(cluster)
+    mapping[:] = b"new"
+    call_libc("syncfs", descriptor)
+    cluster.kill_nodes(2)
+    mapping.close()
+    get_errno(os.close, descriptor)
+    assert (cluster.mounts[0] / "image").read_bytes() == b"new"
+    assert "writes are synchronous" not in cluster.read_log(2)
 
 
 def test_restart_replaces_dead_mount(cluster):

@@ -485,17 +485,25 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   bool HasFileLocks(InodeNumber inode) const override {
     const Session* session = runner_.GetSession();
-    return session != nullptr && session->file_locks.IsInUse(inode);
+    return (session != nullptr && session->file_locks.IsInUse(inode)) ||
+           !runner_.FindSavedLocks(inode).empty();
   }
 
   bool HasSharedMemoryLock(InodeNumber inode) const override {
     const Session* session = runner_.GetSession();
-    return session != nullptr && session->file_locks.HasSharedMemoryLock(inode);
+    return (session != nullptr && session->file_locks.HasSharedMemoryLock(inode)) ||
+           std::ranges::any_of(runner_.FindSavedLocks(inode), [](const auto& lock) {
+             return lock.range.type == file_lock::FileLockType::kShared &&
+                    lock.range.excludes_other_nodes;
+           });
   }
 
   bool HasExclusiveFileLock(InodeNumber inode, HandleId id, uint64_t owner) const override {
     const Session* session = runner_.GetSession();
-    return session != nullptr && session->file_locks.HasExclusiveLock(inode, id, owner);
+    return (session != nullptr && session->file_locks.HasExclusiveLock(inode, id, owner)) ||
+           std::ranges::any_of(runner_.FindSavedLocks(inode), [=](const auto& lock) {
+             return lock.handle == id && lock.owner == owner && lock.range.IsExclusiveAcrossNodes();
+           });
   }
 
   Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(HandleId id, uint64_t offset,

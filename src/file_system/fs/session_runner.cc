@@ -104,6 +104,14 @@ void SessionRunner::RestoreFiles(SavedFiles saved) {
   saved_files_ = std::move(saved);
 }
 
+std::span<const file_lock::SavedLocks::Lock> SessionRunner::FindSavedLocks(
+    InodeNumber inode) const {
+  if (!saved_files_) return {};
+  const auto file = std::ranges::find(saved_files_->locks, inode, &file_lock::SavedLocks::inode);
+  if (file == saved_files_->locks.end()) return {};
+  return file->locks;
+}
+
 // A peer may have taken a file lock after the reservation's expiry. The fence fails its holders.
 Task<> SessionRunner::ReclaimSavedFiles(Incarnation incarnation) {
   const bool has_file_locks = !file_locks_->SaveLocks().empty();

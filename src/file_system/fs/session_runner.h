@@ -31,6 +31,8 @@ class SessionRunner : private lock::LockOwner {
   }
 
   void RestoreFiles(SavedFiles saved);
+  // The file locks from RestoreFiles, until the first session has taken them over.
+  std::span<const file_lock::SavedLocks::Lock> FindSavedLocks(InodeNumber inode) const;
   // Null unless the session is ready.
   FileHandover* FindHandover() { return is_ready_ ? handover_.get() : nullptr; }
 
