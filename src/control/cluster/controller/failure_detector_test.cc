@@ -10,9 +10,11 @@ namespace {
 size_t CountEvictions(size_t pair_count, Duration duration, uint64_t connections_per_second = 0) {
   constexpr Incarnation kLastIncarnation = 6;
   const TimePoint start = TimePoint(1h);
+  ClusterMap map;
   FailureDetector detector;
   for (Incarnation id = 1; id <= kLastIncarnation; ++id) {
     detector.AddIncarnation(id, id, false, start);
+    map.nodes[id].failure_domain = std::to_string(id);
   }
   TimePoint now = start;
   for (; now < start + 30s; now += kHeartbeatInterval) {
@@ -23,7 +25,7 @@ size_t CountEvictions(size_t pair_count, Duration duration, uint64_t connections
       request.accepted_connection_count = connections_per_second * (now - start) / 1s;
       std::ignore = detector.RecordHeartbeat(id, request, now);
     }
-    detector.EvictReportedNodes({}, now);
+    detector.EvictReportedNodes(map, now);
   }
   return detector.ListExpired(now).size();
 }
