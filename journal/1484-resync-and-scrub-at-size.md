@@ -20,4 +20,5 @@ it still misses 1.25x, the target's own listing is unpaced, and it has not run o
 
 **The probe of a quota.** `RepairGetsLargerShareWithinLargerLatencyBound` began to fail after unrelated changes of timing. A trace shows one stall in its 9 s: the probe that confirms the quota.
 It delayed 2 to 12 of 1,100 reads, depending on the seed, and the test's p99 allows 11. Growing the rate by 4% instead of 20% near the quota passed that seed, but delayed 38 reads in six seeds, as before, so I did not keep it.
-The test now omits the reads of one quota period, and bounds every read by that period.
+Omitting one quota period's reads from the test loosened it, and was undone. A repair now skips that probe, because it has a minimum rate meanwhile: with a quota, the p99 is 1.00 to 1.01 times the idle one in six new seeds.
+The cost is that a stall of another cause holds a repair at its minimum rate for 32 s instead of 1 s.

@@ -2,8 +2,6 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
-#include <numeric>
-#include <ranges>
 #include <set>
 
 #include "block/background_throttle.h"
@@ -57,16 +55,6 @@ Duration ComputeP99(std::vector<Duration> latencies) {
   return latencies.empty() ? 0ns : latencies[latencies.size() * 99 / 100];
 }
 
-// Removes the `count` consecutive latencies with the highest sum.
-void RemoveSlowestRun(std::vector<Duration>& latencies, ptrdiff_t count) {
-  const auto get_sum = [&](ptrdiff_t first) {
-    return std::reduce(latencies.begin() + first, latencies.begin() + first + count);
-  };
-  const ptrdiff_t first =
-      std::ranges::max(std::views::iota(ptrdiff_t{0}, std::ssize(latencies) - count), {}, get_sum);
-  latencies.erase(latencies.begin() + first, latencies.begin() + first + count);
-}
-
 Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_period = {},
                             bool is_repair = false) {
   std::vector<Duration> latencies;
@@ -113,14 +101,6 @@ Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_per
   const Duration start_time = simulator.GetTime();
   CHECK(
       cluster.WaitUntil([&] { return get_copied_bytes() == kBlockCount * kMaxBlockSize; }, 10min));
-  // The probe that confirms the quota stalls the reads of up to one period. That alone is 1% of
-  // a repair's 9 s.
-  if (is_repair && quota_period > 0ns) {
-    EXPECT_LE(std::ranges::max(latencies), quota_period);
-    const double period_bytes = load.disk_share * kDiskBytesPerSecond * (quota_period / 1.0s);
-    RemoveSlowestRun(latencies,
-                     std::llround(period_bytes / (load.chunk_count * kChecksumChunkSize)));
-  }
   measurement.resync_p99 = ComputeP99(latencies);
   measurement.resync_bytes_per_second =
       1e9 * get_copied_bytes() / (simulator.GetTime() - start_time).count();

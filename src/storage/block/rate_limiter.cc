@@ -143,6 +143,10 @@ void RateLimiter::RecordStall(TimePoint now) {
   const bool is_confirmed = std::abs(quota - quota_bytes_per_second_) < quota / 3;
   hold_duration_ = is_confirmed ? std::min(kMaxHoldDuration, hold_duration_ * kHoldGrowthFactor)
                                 : kMinHoldDuration;
+  // A repair proceeds at its minimum rate meanwhile, so it needs no early probe to confirm a quota.
+  if (min_bytes_per_second_ > 0) {
+    hold_duration_ = std::max(hold_duration_, kMinHoldDuration * kHoldGrowthFactor);
+  }
   hold_end_time_ = now + hold_duration_;
   quota_bytes_per_second_ = quota;
   bytes_per_second_ = std::max(kMinBytesPerSecond, quota * kQuotaPercent / 100);
