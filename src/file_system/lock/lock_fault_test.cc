@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <ctime>
 
+#include "lock/table_handover.h"
 #include "lock_testing/lock_cluster.h"
 #include "lock_testing/random_lock_workload.h"
 #include "sim_runtime/test_settings.h"
@@ -258,7 +259,8 @@ class RandomLockRun {
                   kNodeCount,
                   kGroupCount,
                   {.max_lock_count = 2 + seed % 8},
-                  {.max_lock_count = 3 + seed % 5, .stalled_recovery_timeout = 200ms}}),
+                  {.max_lock_count = 3 + seed % 5, .stalled_recovery_timeout = 200ms},
+                  seed % 7 < 3 ? kHandoverFeatureLevel - 1 : kHandoverFeatureLevel}),
         simulator_(cluster_.GetSimulator()) {}
 
   Violations RunFaults() {

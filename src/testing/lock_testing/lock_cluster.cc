@@ -1,12 +1,10 @@
 #include "lock_testing/lock_cluster.h"
 
-#include "lock/table_handover.h"
-
 namespace wutong::lock {
 
 LockCluster::LockCluster(LockClusterOptions options) : options_(options), simulator_(options.seed) {
   map_.epoch = map_.tick = 1;
-  map_.feature_level = kHandoverFeatureLevel;
+  map_.feature_level = options.feature_level;
   for (NodeId node = 0; node < options.node_count; ++node) {
     map_.nodes[node].address = simulator_.AddMachine().GetAddress();
     AddIncarnation(node);
