@@ -13,8 +13,9 @@ readers changes, the node drops its pages, and waits until each thread that coul
 | Whom does a grace period wait for? | See below. | Running threads of processes that have the file |
 
 **Wrong guess.** The first version waited for every running thread of the machine, which needs no knowledge of descriptors. An independent test put four `SCHED_IDLE` jobs and two
-busy ones on one core. None used the mount, but a read after a peer's append took 2.3 to 2.9 s, and a local append 2.1 to 2.4 s. With the filter, that read took 0.1 s on a loaded machine.
-The filter reads `/proc/TID/fd`. It omits a process without a descriptor that has never sent a request for the file, and [the manual](../docs/caching.md#limits) lists that.
+busy ones on one core. None used the mount, but a read after a peer's append took 2.3 to 2.9 s, and a local append 2.1 to 2.4 s. With a filter for the processes that have the file open, that read took 0.1 s on a loaded machine.
+The filter read `/proc/TID/fd`, and missed a process that reads without a descriptor, as through one registered with io_uring. That traded a stall for wrong bytes, so it was reverted
+("Omit unrelated processes from the grace period of a quiet file"). The stall is a known issue. For 60 s after a grace period, only files that are 60 s old get a timeout, which bounds how often it occurs.
 
 **Second wrong guess.** A closed file with many pages first got timeouts too, since its eviction within that second seemed unlikely. But a lookup of its new name after a peer's rename
 coincides with the eviction, and the invalidation then blocked the loop until a fence (`names_inode_eviction_fences_node.py`). Such a file gets none, and its release ends the present one.

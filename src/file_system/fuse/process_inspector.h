@@ -93,11 +93,6 @@ class ProcessInspector {
   // The same, and reports the threads that sleep in a cached read of the file `serial_number`.
   virtual Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
                                                           uint64_t serial_number) = 0;
-  // Omits those of `thread_ids` whose process has neither one of `user_ids` nor a descriptor of
-  // that file.
-  virtual Task<std::vector<ThreadId>> SelectPossibleReaders(std::vector<ThreadId> thread_ids,
-                                                            std::vector<ThreadId> user_ids,
-                                                            uint64_t serial_number) = 0;
   // The remaining methods require that the threads wait for a reply.
   virtual Task<SystemCall> ReadSystemCall(ThreadId thread_id) = 0;
   // Whether `name` is the last name of the path that the thread's rmdir(2) removes or its rename(2)

@@ -160,11 +160,6 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
                                                   uint64_t /*serial_number*/) override {
     return ReadThreadStates(std::move(thread_ids));
   }
-  Task<std::vector<ThreadId>> SelectPossibleReaders(std::vector<ThreadId> thread_ids,
-                                                    std::vector<ThreadId> /*user_ids*/,
-                                                    uint64_t /*serial_number*/) override {
-    co_return thread_ids;
-  }
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) override {
     co_return threads_[std::to_underlying(thread_id)].removed_name == name;

@@ -303,9 +303,7 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
   // A mapping can still fill the last page, whose write-back then zeroes it beyond the old size.
   if (!record->IsSizeKnown()) readers = record->ListReaders();
   if (!record->IsSizeKnown() && record->TakeUnknownReaders()) {
-    std::vector<ThreadId> running_ids = co_await ListRunningThreads();
-    for (const ThreadId reader : co_await processes_.SelectPossibleReaders(
-             std::move(running_ids), readers, attributes.serial_number)) {
+    for (const ThreadId reader : co_await ListPossibleReaders()) {
       if (std::ranges::count(readers, reader) == 0) readers.push_back(reader);
     }
   }
@@ -333,15 +331,15 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
 
 // A thread that holds a dropped page has not slept interruptibly since it took it. Concurrent
 // callers share one scan of the machine's threads, which starts after their calls.
-Task<std::vector<ThreadId>> CacheCoordinator::ListRunningThreads() {
+Task<std::vector<ThreadId>> CacheCoordinator::ListPossibleReaders() {
   ++loop_.GetMetrics().GetValue("fuse_reader_grace_periods_total");
   const TimePoint call_time = loop_.GetTime();
   const Semaphore::Permit permit = co_await reader_scan_mutex_.Acquire();
   if (reader_scan_time_ <= call_time) {
     reader_scan_time_ = loop_.GetTime();
-    running_threads_ = co_await processes_.ListRunnableThreads();
+    possible_readers_ = co_await processes_.ListRunnableThreads();
   }
-  co_return running_threads_;
+  co_return possible_readers_;
 }
 
 Task<> CacheCoordinator::RefreshSize(InodePointer record) {

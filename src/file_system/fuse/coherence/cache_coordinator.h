@@ -87,7 +87,7 @@ class CacheCoordinator {
 
  private:
   bool TryInvalidateAttributes(InodeRecord& record);
-  Task<std::vector<ThreadId>> ListRunningThreads();
+  Task<std::vector<ThreadId>> ListPossibleReaders();
   Task<> RepeatInvalidation(InodePointer record);
   Task<> InvalidateLargeFile(InodePointer record);
   Task<> WaitForSizeRefreshes(InodePointer record);
@@ -111,7 +111,7 @@ class CacheCoordinator {
   boost::unordered_flat_set<FuseNodeId> large_files_;  // Of ReleaseLargeFile, until FORGET.
   std::multiset<ThreadId> waiting_threads_;            // For a record's mutex.
   std::optional<TimePoint> reader_scan_time_;          // The start of the latest.
-  std::vector<ThreadId> running_threads_;              // Its result.
+  std::vector<ThreadId> possible_readers_;             // Its result.
   Semaphore reader_scan_mutex_;
   Condition has_work_;
   Condition invalidation_ended_;

@@ -88,23 +88,6 @@ Task<std::vector<ThreadState>> LinuxProcessInspector::ReadReaderStates(
   return ReadStates(workers_, std::move(thread_ids), read_state);
 }
 
-Task<std::vector<ThreadId>> LinuxProcessInspector::SelectPossibleReaders(
-    std::vector<ThreadId> thread_ids, std::vector<ThreadId> user_ids, uint64_t serial_number) {
-  const auto select_readers = [thread_ids, user_ids,
-                               file = MountedFile{mount_device_, serial_number}] {
-    std::set<ThreadId> process_ids;
-    for (const ThreadId user_id : user_ids) process_ids.insert(fuse::FindProcessId(user_id));
-    std::vector<ThreadId> reader_ids;
-    std::ranges::copy_if(thread_ids, std::back_inserter(reader_ids), [&](ThreadId thread_id) {
-      return process_ids.contains(fuse::FindProcessId(thread_id)) ||
-             MayHaveDescriptor(thread_id, file);
-    });
-    return reader_ids;
-  };
-  Task<std::vector<ThreadId>> scan = workers_.RunFunction(kDescriptors, thread_ids, select_readers);
-  co_return (co_await RunWithTimeout(std::move(scan), kDescriptorScanTimeout)).value_or(thread_ids);
-}
-
 Task<std::vector<ThreadState>> LinuxProcessInspector::ReadThreadStates(
     std::vector<ThreadId> thread_ids) {
   return ReadStates(workers_, std::move(thread_ids), ReadThreadStateOrExit);

@@ -28,9 +28,6 @@ class LinuxProcessInspector final : public ProcessInspector {
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
   Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
                                                   uint64_t serial_number) override;
-  Task<std::vector<ThreadId>> SelectPossibleReaders(std::vector<ThreadId> thread_ids,
-                                                    std::vector<ThreadId> user_ids,
-                                                    uint64_t serial_number) override;
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) override;
   Task<std::string> ReadRemovedPath(ThreadId thread_id) override;

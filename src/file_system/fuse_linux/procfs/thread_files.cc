@@ -26,19 +26,6 @@ bool IsSameFile(const std::string& path, const MountedFile& file) {
          fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor) == file.mount_device;
 }
 
-bool MayHaveDescriptor(ThreadId thread_id, const MountedFile& file) {
-  const std::string text = ReadThreadFile(thread_id, "status");
-  const ThreadStatus status(text);
-  if (!status.HasAddressSpace()) return true;
-  if (status.IsLoadingProgram()) return false;
-  std::error_code error;
-  for (std::filesystem::directory_iterator descriptor(GetThreadPath(thread_id, "fd"), error);
-       !error && descriptor != std::filesystem::directory_iterator(); descriptor.increment(error)) {
-    if (IsSameFile(descriptor->path(), file)) return true;
-  }
-  return static_cast<bool>(error);
-}
-
 bool MayBeInCachedRead(ThreadId thread_id, const MountedFile& file, bool has_direct_mappings) {
   const auto call = ParseCallRegisters(ReadThreadFile(thread_id, "syscall"));
   if (!call) return true;

@@ -16,9 +16,6 @@ struct MountedFile {
 
 // Sends no request.
 bool IsSameFile(const std::string& path, const MountedFile& file);
-// True for a kernel thread, which uses files without descriptors, and false for a thread in
-// execve(2).
-bool MayHaveDescriptor(ThreadId thread_id, const MountedFile& file);
 // Whether the thread is runnable, or sleeps in a read(2) of `file` through the page cache.
 // `has_direct_mappings` is KernelFeatures::supports_direct_mappings.
 bool MayBeInCachedRead(ThreadId thread_id, const MountedFile& file, bool has_direct_mappings);
