@@ -9,7 +9,6 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include <array>
 #include <functional>
 #include <future>
 #include <set>
@@ -47,11 +46,6 @@ OwnedDescriptor OpenNamespace(const Path& path) {
   if (!ReadLink(link).starts_with(kNamespacePrefix)) return OwnedDescriptor();
   return OwnedDescriptor(open(link.c_str(), O_RDONLY | O_CLOEXEC));
 }
-
-// NS_MNT_GET_NEXT and NS_MNT_GET_PREV of Linux 6.12. Both fail at the end of the kernel's list.
-using NamespaceInfo = std::array<uint64_t, 2>;
-constexpr std::array kNeighbourRequests = {_IOR(NSIO, 11, NamespaceInfo),
-                                           _IOR(NSIO, 12, NamespaceInfo)};
 
 Result<OwnedDescriptor> OpenMountRoot(const Path& mount_point, const std::string& device) {
   const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
@@ -134,14 +128,6 @@ std::vector<std::shared_ptr<const MountNamespace>> ListMountNamespaces() {
     for (DirectoryIterator link(GetThreadPath(process_id, "fd"), error);
          link != DirectoryIterator() && ++count <= kMaxDescriptorCount; link.increment(error)) {
       add_namespace(link->path(), ReadLink(link->path()));
-    }
-  }
-  for (const auto request : kNeighbourRequests) {
-    OwnedDescriptor current = OpenNamespace(namespaces.front()->GetPath());
-    NamespaceInfo info{};
-    while ((current = OwnedDescriptor(ioctl(current.Get(), request, info.data())))) {
-      const Path link = GetOwnDescriptorPath(current.Get());
-      add_namespace(link, ReadLink(link));
     }
   }
   return namespaces;

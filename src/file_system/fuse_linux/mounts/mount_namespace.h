@@ -40,7 +40,7 @@ class MountNamespace {
 };
 
 // Returns the node's namespace, and then the others that a process, a descriptor or a bind mount
-// keeps. From Linux 6.12 on, it also returns all others that the kernel lists for the node.
+// keeps.
 std::vector<std::shared_ptr<const MountNamespace>> ListMountNamespaces();
 
 // Detaches a result of OpenMount from the calling thread's namespace.

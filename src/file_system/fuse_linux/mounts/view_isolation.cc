@@ -23,7 +23,7 @@ using real_runtime::OwnedDescriptor;
 constexpr char kOwnViewKey[] = "own";
 
 // Bounds the cost of TrackOwnView on a host whose other mounts change often.
-constexpr std::chrono::milliseconds kMinTrackingInterval{20};
+constexpr std::chrono::milliseconds kMinTrackingInterval{1000};
 
 Path GetOwnViewPath(Path record_path) { return record_path += ".own"; }
 
