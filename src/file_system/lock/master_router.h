@@ -37,7 +37,9 @@ class MasterRouter {
   // Sets `scan.id`.
   Task<Result<ScanPage>> Scan(ScanMessage scan);
   // Returns true a few times after each collection of a single block, which a peer's Read causes.
-  bool TakeReaderCredit() { return reader_credit_ > 0 && reader_credit_-- > 0; }
+  bool TakeReaderCredit() {
+    return std::exchange(reader_credit_, std::max(reader_credit_ - 1, 0)) > 0;
+  }
 
  private:
   struct PendingRead {

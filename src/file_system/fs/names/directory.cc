@@ -103,12 +103,12 @@ wal::Sequence GetEntrySequence(const Session& session, const CachedInode& direct
   return std::max(directory.provisional_sequence, session.provisional.GetBucketSequence(bucket));
 }
 
-Task<Result<lock::LockPin>> LockBucket(Session& session, CachedInode& directory,
-                                       BlockNumber number) {
+Task<Result<lock::LockPin>> LockBucket(Session& session, CachedInode& directory, BlockNumber number,
+                                       lock::LockRights fallback) {
   BucketRequest request{.number = number, .is_outdated = session.log.HasPendingBlocks({number, 1})};
   directory.bucket_requests.push_back(request);
   co_return co_await session.locks.Acquire(
-      {.name = number, .minimum = lock::kModeX, .tag = directory.number});
+      {.name = number, .minimum = lock::kModeX, .fallback = fallback, .tag = directory.number});
 }
 
 Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& directory,

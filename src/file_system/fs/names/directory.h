@@ -17,9 +17,9 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
 wal::Sequence GetEntrySequence(const Session& session, const CachedInode& directory,
                                std::string_view name);
 
-// Takes X on a bucket. The caller must have pinned `directory`.
-Task<Result<lock::LockPin>> LockBucket(Session& session, CachedInode& directory,
-                                       BlockNumber number);
+// Takes X on a bucket. The caller must have pinned `directory`. See LockRequest for `fallback`.
+Task<Result<lock::LockPin>> LockBucket(Session& session, CachedInode& directory, BlockNumber number,
+                                       lock::LockRights fallback = 0);
 
 // Returns a bucket from the cache, loading it first if necessary. The caller must have pinned S or
 // X on the directory, or X on the bucket.

@@ -23,15 +23,6 @@ bool NeedsInodeWrite(const Inode& directory) {
   return !directory.IsStriped() || directory.has_explicit_time;
 }
 
-// Like LockBucket, but returns S if another node has had X meanwhile.
-Task<Result<lock::LockPin>> LockContendedBucket(Session& session, CachedInode& directory,
-                                                BlockNumber number) {
-  BucketRequest request{.number = number, .is_outdated = session.log.HasPendingBlocks({number, 1})};
-  directory.bucket_requests.push_back(request);
-  co_return co_await session.locks.Acquire(
-      {.name = number, .minimum = lock::kModeX, .fallback = lock::kModeS, .tag = directory.number});
-}
-
 }  // namespace
 
 NameLocks::NameLocks(Session& session, std::initializer_list<NameRequest> requests,
@@ -177,9 +168,8 @@ Task<Result<>> NameLocks::LockBuckets() {
     const LockedInode& parent = GetLocked(slot->request.parent);
     const bool is_pinned = previous != nullptr && previous->bucket_number == slot->bucket_number;
     if (!parent.HasRights(lock::kWrite) && !is_pinned) {
-      const auto lock_bucket = expects_competitors_ ? LockContendedBucket : LockBucket;
-      slot->bucket_pin =
-          CO_TRY(co_await lock_bucket(session_, *parent.cached, slot->bucket_number));
+      slot->bucket_pin = CO_TRY(co_await LockBucket(session_, *parent.cached, slot->bucket_number,
+                                                    expects_competitors_ ? lock::kModeS : 0));
     }
     slot->bucket = CO_TRY(co_await LoadBucket(session_, *parent.cached, slot->bucket_number));
     previous = slot;
