@@ -46,4 +46,7 @@ One run, with three nodes on four cores of a loaded machine, so these are no cla
 | Comparing a file of 200 MiB in the snapshot mount with the live one | 6.9 s |
 
 `diff` still lists the versions of all metadata blocks, so it is linear in the tree with a small constant. An index that kept each subtree's highest version would remove that.
-The mount's 30 MB/s come from one connection, JSON and Base64 for each read; a binary stream is the next step. The cost of 24 snapshots for publishing was not measured.
+The mount's 30 MB/s come from one connection, JSON and Base64 for each read; a binary stream is the next step.
+
+Nine publishers of 16 KiB on the same machine, in four alternating runs: the nodes took 1,247, 1,211, 1,231 and 1,283 µs of CPU for a publish without snapshots, and 1,211, 1,189, 1,286 and 1,250 µs with 24.
+The rates were 1,201 to 1,491 and 1,163 to 1,534 per second, so this resolves no difference. The program without the feature was not measured.
