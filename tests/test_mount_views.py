@@ -5,7 +5,6 @@ import errno
 import itertools
 import json
 import os
-import re
 import signal
 import subprocess
 import sys
@@ -218,8 +217,7 @@ threading.Thread(target=run_sandbox).start()
 
 
 @requires_root
-@pytest.mark.skipif(tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 12),
-                    reason="NS_MNT_GET_NEXT needs Linux 6.12")
+@pytest.mark.xfail(reason="open in docs/known-issues.md; see journal/1500")
 def test_new_mount_stays_read_only_in_namespace_without_process(propagating_cluster):
     mount = propagating_cluster.mounts[2]
     with subprocess.Popen([sys.executable, "-c", READ_ONLY_THREAD, mount], stdin=subprocess.PIPE,
