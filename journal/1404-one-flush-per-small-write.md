@@ -20,3 +20,6 @@ The parity page replaces the marker's page, so the bytes written grow only by th
 | Two pages are overwritten | Undetected if they are the last one and the marker | Undetected until a successor or a checkpoint, which follows within 5 s |
 
 A batch with data pages keeps the marker. Medium blocks now bypass the journal only if 256 KiB wait for the next flush, or a checkpoint is due.
+
+**Measured** on three nodes of a loaded machine: flushes per `end-to-end` publish fell from 6.1 to 3.5. Journaling its 64 KiB raised the bytes written from 156 KB to between 256 and 290 KB.
+The prototype gained 1.21x from the journaling and 1.06x from the single flush on busy CPUs. This version's two gains were not measured separately, and idle `end-to-end` did not improve.

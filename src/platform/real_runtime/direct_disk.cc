@@ -178,9 +178,10 @@ class DirectDisk final : public Disk {
 
   Condition::Awaiter Submit(const std::shared_ptr<Request>& request) {
     request->self = request;
-    // io_uring completes a write and runs a flush in a kernel worker, which has normal priority.
+    // io_uring runs a flush in a worker of normal priority. A write stays asynchronous, because a
+    // thread that waits for a hung disk keeps the process from exiting.
     const bool needs_thread =
-        !ring_ || (loop_.IsRealTime() && request->transfer != Transfer::kRead);
+        !ring_ || (loop_.IsRealTime() && request->transfer == Transfer::kNone);
     (needs_thread ? threads_ : ring_)->Submit(*request);
     return request->completed.Wait();
   }

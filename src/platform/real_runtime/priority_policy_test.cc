@@ -66,6 +66,10 @@ TEST(PriorityPolicyTest, SpinningLoopHasBoundedShare) {
 
 TEST(PriorityPolicyTest, LoopsThatWaitForEachOtherAreMostlyDemoted) {
   EXPECT_LT(PolicyRunner(32).RunLoad({.cpu_share = 0.08, .wait_share = 0.5}, 60s), 0.3);
+  EXPECT_LT(PolicyRunner(32).RunLoad({.cpu_share = 0.08, .wait_share = 0.3}, 60s), 0.55);
+  // The threshold is a quarter of the CPU time and 4% of the wall time.
+  EXPECT_LT(PolicyRunner(32).RunLoad({.cpu_share = 0.08, .wait_share = 0.08}, 60s), 0.97);
+  EXPECT_GT(PolicyRunner(32).RunLoad({.cpu_share = 0.08, .wait_share = 0.05}, 60s), 0.99);
 }
 
 TEST(PriorityPolicyTest, StallOfHypervisorCausesOnlyShortPause) {
