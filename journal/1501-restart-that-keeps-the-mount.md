@@ -58,3 +58,4 @@ The code that restores views and nested mounts therefore stays.
 **A close that left its lock held.** A campaign of 5 nodes with restarts, kills and pauses (seed 4073639346) stalled in `flock` on two nodes.
 The successor dispatches the deferred requests before it has joined, and `HasFileLocks` asked only the session, which did not exist yet. So a `RELEASE` skipped the unlock, and the lock was then restored without a handle, and survived later restarts.
 The three queries of locks now also read the saved locks. The first version of `test_close_during_restart_releases_lock` passed on the old code: the `FLUSH` of a writable descriptor waits for the session, so its `RELEASE` came late enough. With read-only descriptors the old code hangs.
+With the fix, one campaign with the same seed had 152,982 operations and no violation.
