@@ -52,7 +52,7 @@ def run_streams(transfer: Callable[[Path, int], None], paths: list[Path], size_m
 
 def measure_publishes(directory: Path, is_running: Callable[[], bool]) -> float:
     """Returns the median milliseconds of a publish of 64 KiB."""
-    durations = []
+    durations: list[float] = []
     while not durations or is_running():
         start_time = time.monotonic()
         (directory / "frame.tmp").write_bytes(BLOCK[:65536])

@@ -33,3 +33,9 @@ Before Linux 6.14, only working directories move. A node that had lost NAME S ea
 [Entry 1320](1320-the-master-keeps-directory-times.md) left a holder of S with an earlier time. `RiseOfFeatureLevelEndsTimeThatReaderHasCached` showed it: 3 s too early, for as long as the test ran.
 The master now calls the holders of S whenever it finds a block of `kPermits` that it did not write, which also covers a predecessor that failed before those calls.
 That second case has no test. Calling them at every start of estimates was rejected on paper: a slow reader would delay each first `stat` after a burst.
+
+## The refresh after a move was withdrawn
+
+It gave a second wrong answer: after two nodes had each exchanged the same two directories, a third saw them exchanged once. On a loaded machine,
+`test_each_racing_exchange_takes_effect` failed in 8 of 72 runs with the refresh, and in 0 of 72 without it. The execution was not traced.
+A wrong name is worse than an old `..`, so only the refresh after a change of owner remains.

@@ -39,6 +39,11 @@ the [manual](../README.md#manual) describes the present.
 - [First publishes, second attempt](166-first-publishes-again.md)
 - [What made publishing and the first listing slower](232-cost-of-a-publish.md)
 - [Speed against release 0.1.0](282-speed-against-the-release.md)
+- [Real-time priority while the CPUs are busy](1403-real-time-priority.md)
+- [A small durable write takes one flush](1404-one-flush-per-small-write.md)
+- [Round trips of a publish, an open and a job's start](1421-round-trips-of-a-publish.md)
+- [No work per epoch or per close in the size of the map](1422-work-per-epoch-and-per-close.md)
+- [The rest of the burst's loss](1423-the-rest-of-the-bursts-loss.md)
 
 ### Reading, listing and deleting
 
@@ -57,6 +62,8 @@ the [manual](../README.md#manual) describes the present.
 - [Publish latency during a deletion, third attempt](160-deletion-and-event-loop-turns.md)
 - [jemalloc for small objects, glibc for large buffers](161-two-heaps.md)
 - [Why `local down` was slow after the cycles](162-kernel-inodes-of-deleted-files.md)
+- [Timeouts for the attributes of files](1441-timeouts-for-file-attributes.md)
+- [Bulk work off the event loop, and a smaller readahead](1442-bulk-pool-and-readahead.md)
 
 ### Locks and directories
 
@@ -133,11 +140,14 @@ the [manual](../README.md#manual) describes the present.
 - [Blocked new connections](1302-blocked-new-connections.md)
 - [Votes while a controller is absent](1303-votes-while-a-controller-is-absent.md)
 - [Storage nodes witness write counters](1304-nodes-witness-write-counters.md)
-- [The last silent cases of restores](1460-rests-of-restores.md)
+- [`node stop` copies last replicas, or refuses](1343-stop-copies-last-replicas.md)
 - [Slow nodes measure themselves, and are demoted](1461-demotion-of-slow-nodes.md)
 - [A running master hands over its lock table](1462-handover-of-lock-tables.md)
 - [A wrong MTU, and a cut between racks](1463-cuts-and-large-packets.md)
-- [`node stop` copies last replicas, or refuses](1343-stop-copies-last-replicas.md)
+- [Maintenance takes disks out of their write sets before the power-off](1481-maintenance.md)
+- [Ephemeral nodes](1482-ephemeral-nodes.md)
+- [An unavailable log still blocks every group whose master failed with it](1483-unavailable-logs.md)
+- [Resync and scrub with a large index](1484-resync-and-scrub-at-size.md)
 
 ### The kernel adapter
 
@@ -158,13 +168,12 @@ the [manual](../README.md#manual) describes the present.
 - [Writable mappings before Linux 6.6](213-write-through.md)
 - [A namespace for each layer](281-namespaces.md)
 - [A file's timeouts outlived their lock](402-no-timeouts-for-files.md)
-- [Timeouts for the attributes of files](1441-timeouts-for-file-attributes.md)
-- [Bulk work off the event loop, and a smaller readahead](1442-bulk-pool-and-readahead.md)
 - [A node refuses to mount on a restricted host](1220-host-requirements.md)
 - [Mapped stores from before a fence replaced a rerun's bytes](1241-mapped-pages-across-a-fence.md)
 - [A split write interleaved with a peer's, and a crash left a prefix of an append](1242-split-writes-and-peers.md)
 - [Three replies counted as applied too early](1243-proofs-that-a-reply-was-applied.md)
 - [A release writes mapped stores back through the node's own descriptors](1261-write-back-through-own-descriptors.md)
+- [A restart that keeps the mount](1501-restart-that-keeps-the-mount.md)
 
 ### Operation
 
@@ -174,6 +183,8 @@ the [manual](../README.md#manual) describes the present.
 - [170: The package under real systemd](170-real-systemd.md)
 - [Starting on restricted hosts, and unknown figures](280-hosts-and-status.md)
 - [Gateway configurations](1390-gateway-configurations.md)
+- [Snapshots: the writer preserves](1522-snapshots-by-pre-images.md)
+- [`wutong du` sums stored inodes, and takes its names from the mount](1561-usage-from-a-scan.md)
 
 ### Tests, reviews and measurements
 
@@ -199,7 +210,6 @@ the [manual](../README.md#manual) describes the present.
 - [The tests on real mounts run from one queue](1190-one-queue-for-ci.md)
 - [The campaign could not see a dropped write of a process without a lock](1360-bystanders-in-the-campaign.md)
 - [Which known issues have no fix](1370-which-known-issues-have-no-fix.md)
-- [Old sizes and pages that the kernel uses without a request](1440-old-sizes-and-pages-without-a-request.md)
 
 ## Single bugs
 
@@ -242,6 +252,9 @@ the [manual](../README.md#manual) describes the present.
 - [An unlock omitted the mapped stores of a daemonized holder (partly fixed)](1139-unlock-omitted-stores-of-daemon.md)
 - [On Linux 6.1, the `unlink` of a lock name omits the stores into its own file (open)](1150-unlink-of-linked-lock-omits-stores.md)
 - [A mapped store returned after a fence if `close` had released its `flock`](1151-mapped-store-returned-after-close-of-lock.md)
+- [A fence dropped the mapped stores of a process without a lock](1540-mapped-files-that-a-former-holder-shares.md)
+- [`execve` ignored the descriptor that had created the program](1543-writers-register-at-a-lock-release.md)
+- [A placeholder replaced an outdated inode](1560-placeholder-over-outdated-metadata.md)
 
 ### Controllers, membership and restores
 
@@ -313,6 +326,7 @@ the [manual](../README.md#manual) describes the present.
 - [A demotion right after `node remove` ends the quorum (open)](1093-demotion-after-removal-ends-the-quorum.md)
 - [Two demotions during the upgrade end the quorum (open)](1094-demotions-during-upgrade-end-the-quorum.md)
 - [A file that 0.2.0 rewrote after `accept-loss` gave `EIO`](1143-restored-file-gave-eio-after-upgrade.md)
+- [The last silent cases of restores](1460-rests-of-restores.md)
 
 ### Upgrades
 
@@ -322,6 +336,7 @@ the [manual](../README.md#manual) describes the present.
 - [A refusal of the upgrade from 0.1 never ended](742-upgrade-refusal-circulates.md)
 - [The upgrade from 0.1 could stop halfway](743-upgrade-splits.md)
 - [System disks from before a new key or a takeover do not start](807-system-disks-from-before-new-keys.md)
+- [Releases of a lock name that left a guarded write uncommitted](1541-releases-that-commit-too-little.md)
 
 ### Space and full disks
 
@@ -360,6 +375,7 @@ the [manual](../README.md#manual) describes the present.
 - [A repair takes the space of preallocated mapped stores (open)](1154-repair-drops-preallocated-stores.md)
 - [A full substitute keeps its tombstones of file data](1345-full-substitute-keeps-data-tombstones.md)
 - [A full substitute drops its tombstones of file data again](1380-full-substitute-drops-data-tombstones-again.md)
+- [A full substitute keeps its tombstones, and its copy of recent writes stops at 98%](1480-recent-writes-leave-space-on-a-substitute.md)
 
 ### Disks, replication and repair
 
@@ -478,6 +494,7 @@ the [manual](../README.md#manual) describes the present.
 - [A view stays dead if it would lose a restriction](1221-views-that-stay-dead.md)
 - [Sleeping workstations, and guests without a PTP clock](1223-sleep-and-paused-guests.md)
 - [A record whose attachment is gone stops the recovery](1341-record-without-attachment-stops-recovery.md)
+- [A write-back on a detached or covered mount dropped pinned pages](1402-write-back-on-a-detached-mount.md)
 
 ### Mapped files and the page cache
 
@@ -502,6 +519,8 @@ the [manual](../README.md#manual) describes the present.
 - [An eviction of checksums dropped mapped stores on Linux 6.1](1028-checksum-eviction-dropped-stores.md)
 - [`wutong interrupted` omitted the file of a killed worker with a mapping](1029-killed-mapping-worker-not-listed.md)
 - [A `stat` destroyed the pages of a later `open`](1240-stat-truncates-pages-of-later-open.md)
+- [Old sizes and pages that the kernel uses without a request](1440-old-sizes-and-pages-without-a-request.md)
+- [`fallocate` reserved nothing beyond the size](1521-zeros-beyond-the-size.md)
 
 ### Directories and names
 
@@ -544,6 +563,7 @@ the [manual](../README.md#manual) describes the present.
 - [A repeated create erased a file that a peer had closed](1140-repeated-create-erased-closed-file.md)
 - [After a crash, a peer's `rename` can make `close` fail (open)](1153-rename-by-peer-fails-close.md)
 - [A directory's group could read the ACLs below it](1245-getxattr-during-acl-removal.md)
+- [`accept-loss` deleted files whose inodes a replica still had](1520-salvage-of-hidden-inodes.md)
 
 ### Writes, the log and syncing
 
@@ -616,6 +636,7 @@ the [manual](../README.md#manual) describes the present.
 - [`execve` of a closed program can give `ETXTBSY` (open)](1152-closed-program-is-busy.md)
 - [`syncfs` fails if its node is killed](1222-syncfs-at-a-crash.md)
 - [The copies of the superblock take two flushes](1342-superblock-copies-take-two-flushes.md)
+- [A crash left a prefix of an asynchronous or a stalled append](1400-prefixes-of-asynchronous-and-stalled-appends.md)
 
 ### Other
 
@@ -640,3 +661,7 @@ the [manual](../README.md#manual) describes the present.
 - [Two paused clients stall a master's scans](1102-paused-clients-stall-scans.md)
 - [`sendfile` gives a false end of file outside the node's PID namespace](1137-sendfile-of-invisible-caller-ends-early.md)
 - [A peer's earlier descriptor overwrote a running program](1244-programs-that-a-peer-has-open.md)
+- [The unkillable mapper and the old name before Linux 6.14: two attempts that lost](1401-two-attempts-that-cost-more-than-their-bug.md)
+- [A move or chown refreshes the peers' kernels](1420-refresh-of-peers.md)
+- [Two omissions of `wutong interrupted`, and a node that is killed with its watchdog](1500-remaining-omissions-and-double-kills.md)
+- [Fork events do not find every orphan of a former holder](1542-fork-events-for-orphans.md)

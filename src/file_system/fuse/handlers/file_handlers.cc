@@ -84,7 +84,9 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
       pieces.size() >= IOV_MAX || !ShouldOffload(size)) {
     SendPieces(request, pieces);
   } else if (request.MarkAnswered()) {
+    ++file->started_reply_count;
     co_await context_.kernel.SendLargeReply(request.header.unique, pieces);
+    ++file->written_reply_count;
   }
   co_return Result<>{};
 }

@@ -166,6 +166,14 @@ Task<bool> FileLockHandlers::IsHandleClosed(fs::HandleId handle) {
   while (std::ranges::any_of(unanswered_requests_, is_earlier_transfer)) {
     co_await Sleep(kTransferPollInterval);
   }
+  // A large reply counts as answered before it is written. A further one shows that the handle is
+  // still in use.
+  const uint64_t reply_count =
+      handles_.IsOpen(handle) ? handles_.GetFile(handle).started_reply_count : 0;
+  while (handles_.IsOpen(handle) && handles_.GetFile(handle).started_reply_count == reply_count &&
+         handles_.GetFile(handle).written_reply_count < reply_count) {
+    co_await Sleep(kTransferPollInterval);
+  }
   if (handles_.IsOpen(handle)) co_await barrier_.WaitForQueuedRequests(node);
   co_return !handles_.IsOpen(handle);
 }

@@ -33,6 +33,9 @@ struct OpenFile {
   // The kernel releases the handle of a killed caller while that caller's calls still run.
   int call_count = 0;
   Condition call_ended;
+  // The READ replies given to KernelConnection::SendLargeReply, and those that it has written.
+  uint64_t started_reply_count = 0;
+  uint64_t written_reply_count = 0;
 };
 
 }  // namespace wutong::fuse
