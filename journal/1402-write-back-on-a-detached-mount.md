@@ -16,3 +16,6 @@ A `syncfs` that starts between such an open on a detached mount and the worker's
 
 - Linux 5.14 cannot mount a connection twice, and so could not refresh attributes on such a mount. It has the protocol version of 5.15, and vendors backport, so the host check tries a second mount.
 - A FORGET for an evicted directory could count for the next lookup, if the node had created its record in between. The table of node ids has each directory's exact count, which now decides.
+
+**A further drop is untraced.** Beside 14 to 24 copies of itself, each variant of the test still reads its page again in about one case of fifteen, with the same other requests as a passing run.
+Locking the page, repeating the store, and an `fsync` before the mapping did not end that. The test is an expected failure until the cause is known.
