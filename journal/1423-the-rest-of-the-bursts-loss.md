@@ -37,3 +37,6 @@ The first pair was taken for proof too early: unrelated mounts of that machine m
 `wutong local up` turns the priority off for many nodes, as it was when 9,900 were measured. A farm has one node per machine, and keeps it.
 
 **Not tried.** Each bucket goes home in two writes that few other blocks share, which are over half of all block writes. A master could write its staged buckets home for all writers.
+
+**The threefold loss has gone.** On the quiet machine, 03b85fe published 7,351, 9,372 and 10,127 files/s, with longest publishes of 1.6 to 2.1 s; the host delayed the first two runs.
+The changes since 3cebb52 include the bound on the watchdog's rereading of the mount table, and large local clusters without real-time priority. Their shares were not measured.
