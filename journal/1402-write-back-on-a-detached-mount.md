@@ -17,5 +17,7 @@ A `syncfs` that starts between such an open on a detached mount and the worker's
 - Linux 5.14 cannot mount a connection twice, and so could not refresh attributes on such a mount. It has the protocol version of 5.15, and vendors backport, so the host check tries a second mount.
 - A FORGET for an evicted directory could count for the next lookup, if the node had created its record in between. The table of node ids has each directory's exact count, which now decides.
 
-**A further drop is untraced.** Beside 14 to 24 copies of itself, each variant of the test still reads its page again in about one case of fifteen, with the same other requests as a passing run.
-Locking the page, repeating the store, and an `fsync` before the mapping did not end that. The test is an expected failure until the cause is known.
+**A further drop came from the watchdog.** Beside 14 to 24 copies of itself, each variant of the test still read its page again in about one case of fifteen, with the same other requests as a passing run.
+Locking the page, repeating the store, and an `fsync` before the mapping did not end that.
+Every failure was in a new cluster's first file. The node gave the watchdog its lease deadline only every 500 ms, and until then the expired timer kept dropping the pages of open files.
+The node now looks for a new lease every 2 ms.

@@ -10,6 +10,7 @@ import mmap
 import os
 import struct
 import threading
+import time
 
 import pytest
 
@@ -80,8 +81,6 @@ def test_read_into_mapping_survives_page_drop(cluster, source_index):
             if (cluster.mounts[2] / name).read_bytes() != expected_contents] == []
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="under load, the page is sometimes dropped for an unknown cause")
 @pytest.mark.parametrize("is_detached_first", [False, True])
 @pytest.mark.parametrize("call", ["syncfs", "unlock"])
 def test_write_back_on_detached_mount_drops_no_page(cluster, call, is_detached_first):
@@ -138,3 +137,18 @@ def test_io_uring_read_into_mapping_survives_second_mmap(cluster):
             mmap.mmap(target.fileno(), 0).close()
         assert read.result(60) == len(contents)
         assert mapping[:] == contents
+
+
+def test_watchdog_drops_no_page_just_after_a_join(cluster):
+    """It drops pages every 0.5 s until it learns of the lease."""
+    for index in range(4):
+        cluster.stop_node(2)
+        cluster.start_node(2)
+        with open(cluster.mounts[2] / f"image{index}", "w+b") as file:
+            file.truncate(mmap.PAGESIZE)
+            time.sleep(0.02)
+            with mmap.mmap(file.fileno(), 0) as mapping:
+                assert mapping[0] == 0
+                time.sleep(0.6)
+                assert mapping[0] == 0
+        assert cluster.get_metrics(2)["fuse_read_requests_total"] == 1

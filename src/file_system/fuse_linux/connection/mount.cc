@@ -278,8 +278,17 @@ class FuseMount final : public Mount {
   }
 
   Task<> PublishLeaseDeadline() {
-    for (;; co_await Sleep(kLeaseUpdateInterval)) {
-      parts_.kernel->GetWatchdog().SetLeaseDeadline(file_system_.GetLeaseDeadline());
+    // While its deadline is in the past, the watchdog keeps dropping the pages of open files. So it
+    // must learn of a new lease before programs have filled any.
+    constexpr Duration kNewLeasePollInterval = 2ms;
+    while (true) {
+      const TimePoint deadline = file_system_.GetLeaseDeadline();
+      parts_.kernel->GetWatchdog().SetLeaseDeadline(deadline);
+      const TimePoint next_time = loop_.GetTime() + kLeaseUpdateInterval;
+      if (deadline > next_time) co_await Sleep(kLeaseUpdateInterval);
+      while (file_system_.GetLeaseDeadline() == deadline && loop_.GetTime() < next_time) {
+        co_await Sleep(kNewLeasePollInterval);
+      }
     }
   }
 
