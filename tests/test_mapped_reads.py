@@ -8,6 +8,7 @@ import functools
 import json
 import mmap
 import os
+import signal
 import struct
 import threading
 import time
@@ -81,6 +82,34 @@ def test_read_into_mapping_survives_page_drop(cluster, source_index):
             if (cluster.mounts[2] / name).read_bytes() != expected_contents] == []
 
 
+def count_reads(cluster):
+    stats = run_wutong("stats", "--json", "--config", cluster.get_config_path(0))
+    return json.loads(stats.stdout)["fuse_read_requests_total"]
+
+
+@pytest.mark.parametrize("call", ["syncfs", "unlock"])
+def test_write_back_of_leased_file_drops_no_page(cluster, call):
+    with (open(cluster.mounts[0] / "lock", "wb") as lock,
+          concurrent.futures.ThreadPoolExecutor(1) as executor,
+          open(cluster.mounts[0] / "target", "w+b", 0) as target):
+        target.truncate(mmap.PAGESIZE)
+        fcntl.fcntl(target, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored.
+        fcntl.fcntl(target, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with mmap.mmap(target.fileno(), 0) as mapping:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            mapping[0] = 1
+            read_count = count_reads(cluster)
+            if call == "syncfs":
+                write_back = executor.submit(libc.syncfs, lock.fileno())
+            else:
+                write_back = executor.submit(fcntl.flock, lock, fcntl.LOCK_UN)
+            wait_until(lambda: fcntl.fcntl(target, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+            fcntl.fcntl(target, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+            assert not write_back.result(60)
+            assert mapping[0] == 1
+            assert count_reads(cluster) == read_count
+
+
 @pytest.mark.parametrize("is_detached_first", [False, True])
 @pytest.mark.parametrize("call", ["syncfs", "unlock"])
 def test_write_back_on_detached_mount_drops_no_page(cluster, call, is_detached_first):
@@ -92,10 +121,6 @@ def test_write_back_on_detached_mount_drops_no_page(cluster, call, is_detached_f
         def open_file(name, mode):
             return files.enter_context(
                 open(name, mode, 0, opener=functools.partial(os.open, dir_fd=root)))
-
-        def count_reads():
-            stats = run_wutong("stats", "--json", "--config", cluster.get_config_path(0))
-            return json.loads(stats.stdout)["fuse_read_requests_total"]
 
         lock = open_file("lock", "wb")
         if is_detached_first:
@@ -109,13 +134,13 @@ def test_write_back_on_detached_mount_drops_no_page(cluster, call, is_detached_f
         if not is_detached_first:
             run_command("umount", "--lazy", cluster.mounts[0])
         fcntl.flock(lock, fcntl.LOCK_EX)
-        read_count = count_reads()
+        read_count = count_reads(cluster)
         if call == "syncfs":
             assert libc.syncfs(lock.fileno()) == 0
         else:
             fcntl.flock(lock, fcntl.LOCK_UN)
         assert mapping[0] == 1
-        assert count_reads() == read_count
+        assert count_reads(cluster) == read_count
 
 
 @pytest.mark.xfail(reason="fuse_file_mmap detaches the pinned page",

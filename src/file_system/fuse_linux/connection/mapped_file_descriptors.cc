@@ -22,6 +22,8 @@ constexpr WorkerPool::WorkKind kOpens = WorkerPool::WorkKind::kProcesses;
 constexpr Duration kMountIdleTimeout = 200ms;
 // A new mount waits for a syncfs(2), which can wait for a write-back.
 constexpr Duration kMountTimeout = 1s;
+// A blocking open would occupy one of the few threads until the lease's holder reacts.
+constexpr Duration kLeasePollInterval = 10ms;
 
 // For a mount that has been detached or covered. `device_fd` is in the main thread's table.
 int CreateMountOfConnection(int device_fd) {
@@ -44,11 +46,13 @@ int CopyMount(const std::filesystem::path& mount_point, uint64_t device, int dev
   return CreateMountOfConnection(device_fd);
 }
 
-// With O_NONBLOCK, the open fails instead of waiting for the holder of a lease.
-int OpenWithoutAccess(int mount_fd, FuseNodeId node) {
+// Returns -1 on failure, or nullopt while the break of a lease on the file is in progress.
+std::optional<int> OpenWithoutAccess(int mount_fd, FuseNodeId node) {
   if (fchdir(mount_fd) != 0) return -1;
   real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, O_ACCMODE | O_NONBLOCK);
+  const bool has_lease = !file && errno == EWOULDBLOCK;
   CHECK(chdir("/") == 0);
+  if (has_lease) return std::nullopt;
   return file.ReleaseOwnership();
 }
 
@@ -121,8 +125,15 @@ Task<> MappedFileDescriptors::MaintainDescriptor(FuseNodeId node, std::shared_pt
   file->mounted.Set();
   while (file->handle_count > 0 && !file->needs_descriptor) co_await file->changed.Wait();
   if (file->needs_descriptor) {
-    file->fd = co_await workers_.RunFunction(kOpens, -1,
-                                             std::bind_front(OpenWithoutAccess, mount_fd_, node));
+    // Without the descriptor, a write-back would drop the pages, even those of a direct read.
+    std::optional<int> fd;
+    while (true) {
+      fd = co_await workers_.RunFunction(kOpens, std::optional(-1),
+                                         std::bind_front(OpenWithoutAccess, mount_fd_, node));
+      if (fd || file->handle_count == 0) break;
+      co_await Sleep(kLeasePollInterval);
+    }
+    file->fd = fd.value_or(-1);
     file->opened.Set();
     while (file->handle_count > 0) co_await file->changed.Wait();
     co_await workers_.RunWork(kOpens, [fd = std::exchange(file->fd, -1)] { close(fd); });
