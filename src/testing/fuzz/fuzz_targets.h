@@ -16,6 +16,8 @@ bool FuzzMessages(FuzzInput& input);
 bool FuzzRequests(FuzzInput& input);
 // A superblock, a checkpoint marker, journal batches and index rows with valid checksums.
 bool FuzzStore(FuzzInput& input);
+// Damaged, torn and unreadable pages of a journal batch of disk format 4.
+bool FuzzStampedFrame(FuzzInput& input);
 // Inodes, buckets, map pages, log records and checkpoints, which a cluster then starts from.
 bool FuzzFileSystem(FuzzInput& input);
 // Snapshots and deltas of the cluster map.
@@ -34,6 +36,7 @@ inline constexpr auto kFuzzTargets = std::to_array<FuzzTarget>({
     {"messages", FuzzMessages, 5000},
     {"requests", FuzzRequests, 200},
     {"store", FuzzStore, 1000},
+    {"stamped_frame", FuzzStampedFrame, 5000},
     {"file_system", FuzzFileSystem, 200},
     {"cluster_map", FuzzClusterMap, 5000},
     {"config", FuzzConfig, 5000},

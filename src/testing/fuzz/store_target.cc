@@ -2,6 +2,7 @@
 #include "sim_runtime/simulator.h"
 #include "store/manifest.h"
 #include "store/open_store.h"
+#include "store/stamped_frame.h"
 #include "store/superblock.h"
 
 namespace wutong::fuzz {
@@ -116,6 +117,32 @@ bool FuzzStore(FuzzInput& input) {
   simulator.RunFor(10s);
   machine.Kill();
   return true;
+}
+
+bool FuzzStampedFrame(FuzzInput& input) {
+  const StampedFrame codec(/*journal_id=*/1, /*sequence=*/2);
+  std::string bytes(input.ReadByte() * 97, '\0');
+  for (size_t index = 0; index < bytes.size(); ++index) bytes[index] = static_cast<char>(index / 3);
+  const Buffer payload = Buffer::CopyFrom(bytes);
+  Buffer frame = codec.EncodeFrame({&payload, 1});
+  const Buffer old_frame = StampedFrame(1, 1).EncodeFrame({&payload, 1});
+
+  std::set<size_t> changed_pages;
+  std::set<size_t> unreadable_pages;
+  for (size_t count = input.ReadIndex(8); count > 0; --count) {
+    const size_t offset = input.ReadIndex(frame.size() / kSectorSize) * kSectorSize;
+    char* const sector = frame.GetMutableData() + offset;
+    changed_pages.insert(offset / kPageSize);
+    const size_t kind = input.ReadIndex(4);
+    if (kind == 0) unreadable_pages.insert(offset / kPageSize);
+    if (kind == 1) std::copy_n(old_frame.data() + offset, kSectorSize, sector);
+    if (kind == 2) std::fill_n(sector, kSectorSize, input.ReadByte());
+    if (kind == 3) sector[kSectorSize - 1 - input.ReadByte()] ^= 1;
+  }
+  const StampedFrame::Contents contents =
+      codec.DecodeFrame(frame, [&](size_t page) { return unreadable_pages.contains(page); });
+  CHECK(contents.payload ? *contents.payload == payload : changed_pages.size() > 1);
+  return contents.payload.has_value();
 }
 
 }  // namespace wutong::fuzz
