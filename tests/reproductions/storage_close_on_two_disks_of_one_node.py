@@ -49,6 +49,8 @@ def run_close(environment):
         writer.stdin.write(make_contents(name, FRAME_SIZE))
         writer.stdin.flush()
     time.sleep(10)  # The node stores buffered writes within 5 s.
+    # The kernel's periodic write-back can have the same effect at any time.
+    subprocess.run(["sync", "--file-system", mount], check=True, timeout=60)
     print_step(cluster.describe_status())
     cluster.erase_nodes(LOST_NODE)
     wait_until(lambda: cluster.get_node(LOST_NODE)["state"] == "down")

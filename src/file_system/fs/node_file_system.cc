@@ -46,7 +46,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<>> Synchronize() override {
     return runner_.Run<void>([](Session& session) -> Task<Result<>> {
-      Result<> result = co_await session.write_back.FlushAll();
+      Result<> result = co_await session.write_back.FlushAll(FlushKind::kRequested);
       co_await session.log.Checkpoint();
       co_return result;
     });
@@ -385,7 +385,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<>> SyncAllFiles() override {
-    return runner_.Run<void>([](Session& session) { return session.write_back.FlushAll(); });
+    return runner_.Run<void>(
+        [](Session& session) { return session.write_back.FlushAll(FlushKind::kCollective); });
   }
 
   Task<> CommitAllFiles() override {

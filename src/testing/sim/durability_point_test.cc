@@ -3,6 +3,7 @@
 
 #include "fs/files/peer_flush.h"
 #include "sim/fault_test_fixture.h"
+#include "sim/restart_steps.h"
 #include "sim/scoped_old_feature_level.h"
 
 namespace wutong::sim {
@@ -244,7 +245,9 @@ enum class FlushCall : uint8_t {
   kSyncAll,
   kLink,
   kExchange,
-  kUnlock
+  kUnlock,
+  kCloseAfterSyncAll,
+  kCloseAfterRestart,
 };
 
 class LostReplicaTest : public DurabilityPointTest,
@@ -276,11 +279,19 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
   const fs::HandleId handle = WriteOpenFile(path, GenerateBytes(1, kMiB));
   farm_.Call(kWriter, &PathClient::Write, handle, 2 * fs::kPageSpan, "end");
   farm_.RunFor(10s);
+  if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterSyncAll) {
+    ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).SyncAllFiles()));
+  } else if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterRestart) {
+    StartWithSavedFiles(farm_, kWriter, StopForRestart(farm_, kWriter));
+    ASSERT_TRUE(farm_.WaitUntilHealthy());
+  }
   KillReplica(GetBlockNumber(path));
   ASSERT_EQ(CountCopies(GetBlockNumber(path)), 1);
 
   switch (std::get<FlushCall>(GetParam())) {
     case FlushCall::kClose:
+    case FlushCall::kCloseAfterSyncAll:
+    case FlushCall::kCloseAfterRestart:
       farm_.Call(kWriter, &PathClient::Close, handle);
       break;
     case FlushCall::kPeerSync:
@@ -324,7 +335,9 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(FlushCall::kClose, FlushCall::kRename,
                                      FlushCall::kSynchronousWrite, FlushCall::kPeerSync,
                                      FlushCall::kSync, FlushCall::kSyncAll, FlushCall::kLink,
-                                     FlushCall::kExchange, FlushCall::kUnlock)));
+                                     FlushCall::kExchange, FlushCall::kUnlock,
+                                     FlushCall::kCloseAfterSyncAll,
+                                     FlushCall::kCloseAfterRestart)));
 
 }  // namespace
 }  // namespace wutong::sim

@@ -1,9 +1,8 @@
 // The file system's part of a restart that keeps the open files. See docs/restarts.md.
 #include <fcntl.h>
 
-#include "base/codec.h"
-#include "fs/restart/saved_files.h"
 #include "sim/farm_test_fixture.h"
+#include "sim/restart_steps.h"
 
 namespace wutong::sim {
 namespace {
@@ -11,12 +10,6 @@ namespace {
 constexpr size_t kPeer = 3;
 constexpr size_t kRestarting = 4;  // Neither is a controller.
 constexpr file_lock::LockedRange kExclusive{file_lock::FileLockType::kExclusive};
-
-Task<> SaveFilesAndLeave(node::Node& node, Buffer& saved) {
-  while (node.GetFileSystem().AdvanceHandover()) co_await Sleep(1ms);
-  saved = Encode(node.GetFileSystem().SaveFiles());
-  co_await node.Leave(/*waits_for_replicas=*/false);
-}
 
 Task<> StoreErrno(Task<Result<>> call, std::optional<int>& posix_errno) {
   posix_errno = GetErrno(co_await call);
@@ -29,15 +22,8 @@ class RestartFarm : public TestFarm {
     handle = Call(kRestarting, &PathClient::Open, "/file", O_RDWR);
   }
 
-  void EndFirstProcess() {
-    RunTask(kRestarting, SaveFilesAndLeave(*GetNode(kRestarting), saved_));
-    KillNode(kRestarting);
-  }
-
-  void StartNextProcess() {
-    StartNode(kRestarting);
-    GetFileSystem(kRestarting).RestoreFiles(Decode<fs::SavedFiles>(saved_).value());
-  }
+  void EndFirstProcess() { saved_ = StopForRestart(*this, kRestarting); }
+  void StartNextProcess() { StartWithSavedFiles(*this, kRestarting, saved_); }
 
   void LockFile() {
     ASSERT_TRUE(RunTask(kRestarting,

@@ -66,7 +66,7 @@ Task<Result<>> SyncDirectory(Session& session, InodeNumber directory) {
     // An entry is of no use without its inode.
     const bool needs_flush =
         !file->unflushed_blocks.ListWithoutRedundancy(session.membership.GetMap()).empty();
-    CO_TRY(co_await (needs_flush ? session.write_back.Flush(*file)
+    CO_TRY(co_await (needs_flush ? session.write_back.Flush(*file, nullptr, FlushKind::kCollective)
                                  : RestoreNameRedundancy(session, *file)));
     co_await YieldIfOverdue();
   }

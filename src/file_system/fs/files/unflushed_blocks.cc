@@ -52,12 +52,12 @@ std::vector<GroupId> ListGroupsWithoutRedundancy(const cluster::ClusterMap& map,
 
 void UnflushedBlocks::Add(const cluster::ClusterMap& map, const WrittenBlocks& added) {
   const GroupId group = GetGroupId(added.first_block);
-  const auto entry = std::ranges::find_if(entries_, [&](const WrittenBlocks& blocks) {
+  const auto entry = std::ranges::find_if(state_.entries, [&](const WrittenBlocks& blocks) {
     return blocks.kind == added.kind && GetGroupId(blocks.first_block) == group &&
            (blocks.epoch == added.epoch ||
             std::min(blocks.epoch, added.epoch) >= map.groups[group].write_set_epoch);
   });
-  if (entry == entries_.end()) return entries_.push_back(added);
+  if (entry == state_.entries.end()) return state_.entries.push_back(added);
   entry->first_block = std::min(entry->first_block, added.first_block);
   entry->last_block = std::max(entry->last_block, added.last_block);
   entry->offsets = {std::min(entry->offsets.begin, added.offsets.begin),
@@ -66,34 +66,34 @@ void UnflushedBlocks::Add(const cluster::ClusterMap& map, const WrittenBlocks& a
 }
 
 void UnflushedBlocks::RecordInodeWrite(Version previous_version, Version version) {
-  if (entries_.empty()) return;
-  has_peer_write_ = HasPeerWrittenInode(previous_version);
-  last_inode_version_ = version;
+  if (state_.entries.empty()) return;
+  state_.has_peer_write = HasPeerWrittenInode(previous_version);
+  state_.last_inode_version = version;
 }
 
 std::optional<Epoch> UnflushedBlocks::FindEarliestEpoch() const {
-  if (entries_.empty()) return std::nullopt;
-  return std::ranges::min(entries_, {}, &WrittenBlocks::epoch).epoch;
+  if (state_.entries.empty()) return std::nullopt;
+  return std::ranges::min(state_.entries, {}, &WrittenBlocks::epoch).epoch;
 }
 
 void UnflushedBlocks::AddDataRange(ByteRange added) {
   // Bounds the memory. Beyond it, a range is joined with a neighbour.
   constexpr size_t kMaxRangeCount = 16384;
-  auto first = std::ranges::lower_bound(data_ranges_, added.begin, {}, &ByteRange::end);
-  auto last = std::ranges::upper_bound(data_ranges_, added.end, {}, &ByteRange::begin);
-  if (first == last && data_ranges_.size() >= kMaxRangeCount) {
-    first == data_ranges_.begin() ? ++last : --first;
+  auto first = std::ranges::lower_bound(state_.data_ranges, added.begin, {}, &ByteRange::end);
+  auto last = std::ranges::upper_bound(state_.data_ranges, added.end, {}, &ByteRange::begin);
+  if (first == last && state_.data_ranges.size() >= kMaxRangeCount) {
+    first == state_.data_ranges.begin() ? ++last : --first;
   }
   if (first != last) {
     added = {std::min(added.begin, first->begin), std::max(added.end, std::prev(last)->end)};
   }
-  data_ranges_.insert(data_ranges_.erase(first, last), added);
+  state_.data_ranges.insert(state_.data_ranges.erase(first, last), added);
 }
 
 std::vector<WrittenBlocks> UnflushedBlocks::ListWithoutRedundancy(
     const cluster::ClusterMap& map) const {
   std::vector<WrittenBlocks> found;
-  for (const WrittenBlocks& blocks : entries_) {
+  for (const WrittenBlocks& blocks : state_.entries) {
     if (blocks.LacksRedundancy(map)) found.push_back(blocks);
   }
   return found;

@@ -33,37 +33,46 @@ struct WrittenBlocks {
   friend bool operator==(const WrittenBlocks&, const WrittenBlocks&) = default;
 };
 
-// The blocks that a file has received since its last flush, which must leave each on two
+// The blocks that a file has received since its last requested flush, which must leave each on two
 // machines. Its size depends on the number of groups, and not on that of blocks.
 class UnflushedBlocks {
  public:
+  // A restart passes this to the next process.
+  struct State {
+    std::vector<WrittenBlocks> entries;
+    std::vector<ByteRange> data_ranges;
+    Version last_inode_version = 0;  // Of this node's last write; 0 before the first.
+    bool has_peer_write = false;     // Before `last_inode_version`.
+  };
+
+  const State& GetState() const { return state_; }
+  void SetState(State state) { state_ = std::move(state); }
+
   void Add(const cluster::ClusterMap& map, const WrittenBlocks& added);
   void AddInode(const cluster::ClusterMap& map, BlockNumber inode) {
     Add(map, {inode, inode, map.epoch, {0, 1}, 0, BlockKind::kInode});
   }
   // Call for each run of bytes in a block of BlockKind::kData.
   void AddDataRange(ByteRange added);
-  void Erase(const WrittenBlocks& blocks) { std::erase(entries_, blocks); }
-  void Clear() { *this = {}; }
+  void Erase(const WrittenBlocks& blocks) { std::erase(state_.entries, blocks); }
+  void Clear() { state_ = {}; }
   // Call whenever this node logs the file's inode, which replaces `previous_version` of its block.
   void RecordInodeWrite(Version previous_version, Version version);
 
-  bool IsEmpty() const { return entries_.empty(); }
+  bool IsEmpty() const { return state_.entries.empty(); }
   // Whether another node has logged the inode since the first block was added. `inode_version` is
   // the current version of the inode's block.
   bool HasPeerWrittenInode(Version inode_version) const {
-    return has_peer_write_ || (last_inode_version_ != 0 && inode_version > last_inode_version_);
+    return state_.has_peer_write ||
+           (state_.last_inode_version != 0 && inode_version > state_.last_inode_version);
   }
   std::optional<Epoch> FindEarliestEpoch() const;
   // Sorted, disjoint ranges that cover the bytes of every added block of BlockKind::kData.
-  const std::vector<ByteRange>& GetDataRanges() const { return data_ranges_; }
+  const std::vector<ByteRange>& GetDataRanges() const { return state_.data_ranges; }
   std::vector<WrittenBlocks> ListWithoutRedundancy(const cluster::ClusterMap& map) const;
 
  private:
-  std::vector<WrittenBlocks> entries_;
-  std::vector<ByteRange> data_ranges_;
-  Version last_inode_version_ = 0;  // Of this node's last write; 0 before the first.
-  bool has_peer_write_ = false;     // Before `last_inode_version_`.
+  State state_;
 };
 
 }  // namespace wutong::fs

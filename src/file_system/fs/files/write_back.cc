@@ -237,29 +237,32 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
     co_await session_.log.WaitForCapacity();
     CO_TRY(co_await Commit(*pinned, UploadScope::kCompleteAppends));
   } else if (file.buffer.HasUncommittedData()) {
-    if (kind == FlushKind::kRequested) co_await WaitForAppendEnd(session_, file);
+    if (kind != FlushKind::kInternal) co_await WaitForAppendEnd(session_, file);
     for (;; co_await Sleep(kSpaceRetryInterval)) {
       const Result<> result = co_await LockAndCommit(file, UploadScope::kCompleteAppends);
       if (result) break;
       if (!file.buffer.HasUncommittedData()) co_return result;
     }
   }
-  for (bool has_checked_moves = false;;) {
+  for (bool has_checked_name = false, has_checked_moves = false;;) {
     const wal::Sequence sequence = file.last_sequence;
     if (sequence > session_.log.GetDurableSequence()) {
       co_await session_.log.WaitUntilDurable(sequence);
     }
     if (kind == FlushKind::kInternal) break;
     Result<> result;
-    if (pinned == nullptr && file.unflushed_name && !file.unflushed_name->is_dropped) {
+    if (pinned == nullptr && file.unflushed_name && !file.unflushed_name->is_dropped &&
+        !std::exchange(has_checked_name, true)) {
       result = co_await RestoreNameRedundancy(session_, file);
-      file.unflushed_name.reset();
+      if (kind == FlushKind::kRequested) file.unflushed_name.reset();
     } else if (!std::exchange(has_checked_moves, true)) {
       result = co_await RestoreMovedData(session_, file, pinned);
     } else if (!file.unflushed_blocks.ListWithoutRedundancy(session_.membership.GetMap()).empty()) {
       result = co_await RestoreRedundancy(session_, file, pinned);
     } else {
-      if (sequence == file.last_sequence) file.unflushed_blocks.Clear();
+      if (kind == FlushKind::kRequested && sequence == file.last_sequence) {
+        file.unflushed_blocks.Clear();
+      }
       break;
     }
     if (!result) {

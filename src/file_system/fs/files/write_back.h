@@ -8,9 +8,15 @@
 
 namespace wutong::fs {
 
-// No program waits for an internal flush. It leaves the check of the blocks' redundancy to the next
-// requested one.
-enum class FlushKind : uint8_t { kRequested, kInternal };
+enum class FlushKind : uint8_t {
+  // By a call on the file. It checks the redundancy of the blocks written since the previous one.
+  kRequested,
+  // By a call that covers many files, which the kernel's periodic write-back also makes. It checks
+  // the same blocks, and the next requested flush checks them again.
+  kCollective,
+  // No program waits for it. It leaves the check to a later flush.
+  kInternal,
+};
 
 struct CachedInode;
 struct Session;
@@ -64,12 +70,12 @@ class WriteBack {
   // Returns when the file and the writes to it so far are durable on two machines. A caller that
   // has pinned X passes the inode as `pinned`, which leaves out RestoreNameRedundancy and the
   // wait for disk space: after ENOSPC, that caller unpins the lock and flushes again.
-  // A requested flush waits for an incomplete append, and an internal one only stages it.
+  // An internal flush only stages an incomplete append, and the others wait for it.
   Task<Result<>> Flush(OpenFile& file, CachedInode* pinned = nullptr,
                        FlushKind kind = FlushKind::kRequested);
   // Flushes every file, and returns one of the errors, earlier drops of changes included. Until the
   // session is in use, it skips the files that wait for their revalidation.
-  Task<Result<>> FlushAll(FlushKind kind = FlushKind::kRequested);
+  Task<Result<>> FlushAll(FlushKind kind);
 
   // Forgets the changes to `file` that are durable, so that a fence does not redo them.
   void ReleaseDurableChanges(OpenFile& file);

@@ -27,13 +27,9 @@ bool HasActiveReservation(const cluster::Membership& membership, Incarnation inc
          reservation.incarnation == incarnation;
 }
 
-bool HasDroppedCreate(const OpenFile& file) {
-  return file.unflushed_name && file.unflushed_name->is_dropped;
-}
-
+// The check of the blocks' redundancy passes to the next process.
 bool IsFlushed(const OpenFile& file) {
-  return file.fence_state == FenceState::kCurrent && !file.HasVolatileChanges() &&
-         (!file.NeedsFlush() || HasDroppedCreate(file));
+  return file.fence_state == FenceState::kCurrent && !file.HasVolatileChanges();
 }
 
 // One range per file covers all its locks, apart from those of running programs.
@@ -85,11 +81,9 @@ SavedFile SaveFile(const Session& session, const OpenFile& file) {
                   .failure_count = file.failure_count,
                   .last_errno = file.last_errno,
                   .last_drop_number = file.last_drop_number,
-                  .reported_drop_number = file.reported_drop_number};
-  if (HasDroppedCreate(file)) {
-    const UnflushedName& name = *file.unflushed_name;
-    saved.dropped_create = {name.parent, name.name, name.uid};
-  }
+                  .reported_drop_number = file.reported_drop_number,
+                  .unflushed_blocks = file.unflushed_blocks.GetState()};
+  if (file.unflushed_name) saved.unflushed_name = *file.unflushed_name;
   return saved;
 }
 
@@ -114,9 +108,9 @@ void RestoreFile(OpenFileTable& table, const SavedFile& saved) {
   file.last_errno = saved.last_errno;
   file.last_drop_number = saved.last_drop_number;
   file.reported_drop_number = saved.reported_drop_number;
-  if (const std::optional<DroppedCreate>& create = saved.dropped_create) {
-    file.unflushed_name = std::make_unique<UnflushedName>(UnflushedName{
-        .parent = create->parent, .name = create->name, .is_dropped = true, .uid = create->uid});
+  file.unflushed_blocks.SetState(saved.unflushed_blocks);
+  if (saved.unflushed_name) {
+    file.unflushed_name = std::make_unique<UnflushedName>(*saved.unflushed_name);
   }
 }
 
@@ -184,7 +178,7 @@ SavedFiles FileHandover::SaveFiles() const {
 Task<> FileHandover::FlushFiles() {
   is_flushing_ = true;
   // A failure has been logged, and has failed the handles of its file.
-  std::ignore = co_await session_.write_back.FlushAll();
+  std::ignore = co_await session_.write_back.FlushAll(FlushKind::kCollective);
   is_flushing_ = false;
 }
 

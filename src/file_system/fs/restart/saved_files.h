@@ -2,11 +2,9 @@
 #pragma once
 
 #include "file_lock/file_lock_client.h"
-#include "fs/layout.h"
+#include "fs/files/open_file_table.h"
 
 namespace wutong::fs {
-
-class OpenFileTable;
 
 // The fields have the meanings of those of Handle and OpenFile.
 struct SavedHandle {
@@ -33,7 +31,8 @@ struct SavedFile {
   int last_errno = 0;
   uint64_t last_drop_number = 0;
   uint64_t reported_drop_number = 0;
-  std::optional<DroppedCreate> dropped_create;
+  UnflushedBlocks::State unflushed_blocks;
+  std::optional<UnflushedName> unflushed_name;
 };
 
 struct SavedFiles {
