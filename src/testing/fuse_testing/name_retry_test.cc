@@ -238,6 +238,25 @@ TEST(NameRetryTest, NewNameGetsNoTimeoutUntilReplyForOldNameIsApplied) {
   EXPECT_GT(farm.LookUpName("c").value().entry_valid, 0U);
 }
 
+// The kernel would apply that timeout to the entry, which now has the name "c".
+TEST(NameRetryTest, LateRevalidationOfFormerNameGetsNoTimeout) {
+  for (const bool is_local_move : {false, true}) {
+    ScriptedFarm farm(SystemCall::kPathWalk);
+    ASSERT_TRUE(farm.LookUpName("a"));
+    if (is_local_move) {
+      ASSERT_EQ(farm.RenameEntry("a", "c"), 0);
+    } else {
+      farm.RenameOnPeer("/a", "/c");
+      ASSERT_TRUE(farm.LookUpName("c"));
+    }
+    farm.RenameOnPeer("/c", "/a");
+    farm.RunFor(200ms);
+    EXPECT_EQ(farm.LookUpName("a").value().entry_valid, 0U) << is_local_move;
+    farm.RunFor(2s);
+    EXPECT_GT(farm.LookUpName("a").value().entry_valid, 0U) << is_local_move;
+  }
+}
+
 TEST(NameRetryTest, MovedDirectoryGetsAliasIfKernelReadsNamesLate) {
   ScriptedFarm farm(SystemCall::kPathWalk, {.reads_lookup_names_late = true});
   const fuse_entry_out before = farm.LookUpName("a").value();

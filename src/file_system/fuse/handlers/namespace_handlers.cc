@@ -327,7 +327,7 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
       context.cache.GetRecord(decision.node, Presence::kUnknown);
   if (!record->name_lock_time) record->name_lock_time = policy.lookups.GetTime();
   if (S_ISDIR(entry->attributes.status.mode)) {
-    record->RecordLookupName(key.ComputeHash(), lookup.thread_id);
+    record->RecordEntryName(key.ComputeHash(), request.call, context.loop.GetTime());
   }
   record->RecordCall(request.call, KernelInode::Effect::kNone);
   ++record->unsent_lookup_count;
@@ -344,7 +344,11 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   if (is_covered && (record->lookup_count > 0 || is_attempt)) reply.entry_timeout = entry_timeout;
   // A repeated rename might have to wait for that timeout.
   if (!is_attempt && policy.lookups.HasRetryInProgress()) reply.entry_timeout = 0ns;
-  if (record->MayReturnToEarlierName()) reply.entry_timeout = 0ns;
+  if (record->MayReturnToEarlierName() ||
+      record->MayRevalidateFormerName(key.ComputeHash(), request.start_time,
+                                      context.loop.GetTime())) {
+    reply.entry_timeout = 0ns;
+  }
   InvalidateChangedStickyParents(context, request);
   SendEntry(context, request, reply);
   co_return true;
@@ -391,7 +395,9 @@ Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
   request.named_inode = attributes.inode;
   const FuseNodeId node{attributes.inode};
   if (S_ISDIR(inode.mode)) context.policy.nodes.RecordLookup(node, key, /*is_certain=*/true);
-  SendEntry(context, request, {key, context.cache.GetRecord(node, Presence::kAbsent), attributes});
+  const InodePointer record = context.cache.GetRecord(node, Presence::kAbsent);
+  if (S_ISDIR(inode.mode)) record->entry_key_hash = key.ComputeHash();
+  SendEntry(context, request, {key, record, attributes});
   co_return Result<>{};
 }
 
@@ -523,7 +529,13 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
     context.pending_mounts->RecordEntry(policy.nodes.ResolveNode(key.parent), key.name, inode,
                                         /*is_new_name=*/false);
     if (request.status.is_abandoned) return;
-    for (const FuseNodeId node : nodes) policy.nodes.ForgetPlacement(node);
+    for (const FuseNodeId node : nodes) {
+      policy.nodes.ForgetPlacement(node);
+      if (const InodePointer record = policy.inodes.FindRecord(node);
+          record && S_ISDIR(record->GetAttributes().status.mode)) {
+        record->RecordEntryName(key.ComputeHash(), request.call, context.loop.GetTime());
+      }
+    }
     if (nodes.size() == 1) RecordMovedNode(policy, nodes.front(), inode, key);
     if (entry == nullptr) return;
     policy.entries.RecordMove(*entry, key);

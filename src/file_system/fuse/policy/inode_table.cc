@@ -5,11 +5,41 @@
 namespace wutong::fuse {
 namespace {
 
+// Bounds the time from the kernel's choice of an entry until the node reads its revalidation.
+constexpr Duration kMaxRevalidationDelay = 1s;
+
+bool IsAppliedBefore(const Call& call, TimePoint time) {
+  return call.IsApplied() && call.apply_time < time;
+}
+
 bool IsUnused(const InodePointer& record) {
   return record.use_count() == 1 && record->ListCalls(KernelInode::Effect::kNone).empty();
 }
 
 }  // namespace
+
+void InodeRecord::RecordEntryName(size_t key_hash, const CallPointer& call, TimePoint now) {
+  const size_t former_hash = std::exchange(entry_key_hash, key_hash);
+  if (former_hash == key_hash) return;
+  earlier_name_calls = ListCalls(Effect::kNone);
+  std::erase_if(earlier_name_calls,
+                [&](const auto& earlier) { return earlier->thread_id == call->thread_id; });
+  if (former_hash == 0) return;
+  std::erase_if(former_names, [now](const auto& name) {
+    return IsAppliedBefore(*name.second, now - 2 * kMaxRevalidationDelay);
+  });
+  former_names.emplace_back(former_hash, call);
+}
+
+bool InodeRecord::MayRevalidateFormerName(size_t key_hash, TimePoint start_time,
+                                          TimePoint now) const {
+  // RecordEntryName may have removed the name of so old a lookup.
+  if (!former_names.empty() && now > start_time + kMaxRevalidationDelay) return true;
+  return std::ranges::any_of(former_names, [&](const auto& name) {
+    return name.first == key_hash &&
+           !IsAppliedBefore(*name.second, start_time - kMaxRevalidationDelay);
+  });
+}
 
 InodePointer InodeTable::FindRecord(FuseNodeId node) const {
   const auto found = records_.find(node);

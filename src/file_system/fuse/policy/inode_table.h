@@ -21,13 +21,11 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
     if (previous.acl_checksum != 0 && GetAttributes().acl_checksum == 0) acl_removal_time = time;
   }
 
-  // Call for each lookup that finds a directory, before RecordCall.
-  void RecordLookupName(size_t key_hash, ThreadId thread_id) {
-    if (std::exchange(lookup_key_hash, key_hash) == key_hash) return;
-    earlier_name_calls = ListCalls(Effect::kNone);
-    std::erase_if(earlier_name_calls,
-                  [=](const auto& call) { return call->thread_id == thread_id; });
-  }
+  // Call for each reply that gives a directory's entry a name, before RecordCall.
+  void RecordEntryName(size_t key_hash, const CallPointer& call, TimePoint now);
+  // Whether a lookup of `key_hash` that was read at `start_time` may be a revalidation from before
+  // the entry left that name. Its reply would set the timeout of the entry under its present name.
+  bool MayRevalidateFormerName(size_t key_hash, TimePoint start_time, TimePoint now) const;
   // A directory has one entry, which each reply moves to its own name. If that overlaps another
   // caller's reply, the earlier name can get the timeout of the present one.
   bool MayReturnToEarlierName() {
@@ -47,8 +45,10 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   std::optional<uint64_t> name_lock_time;
   std::optional<size_t> granted_key_hash;  // Of the latest entry that got a timeout.
   std::weak_ptr<CachedEntry> suspect_entry;
-  size_t lookup_key_hash = 0;  // Of the latest lookup of a directory.
+  size_t entry_key_hash = 0;  // Of the latest RecordEntryName.
   CallList earlier_name_calls;
+  // The key hashes that the entry has recently left, and the calls that moved it.
+  std::vector<std::pair<size_t, CallPointer>> former_names;
   // Set from a CREATE with O_EXCL until that thread's next GETATTR of the file.
   std::optional<ThreadId> exclusive_creator_id;
   std::optional<uint32_t> naming_count;
