@@ -70,6 +70,17 @@ class NamespaceCluster(LocalCluster):
                 add chain ip faults input {{ type filter hook input priority 0; }}
                 add rule ip faults input ip saddr {{ {hosts} }} meta length >= {min_size} drop""")
 
+    @contextlib.contextmanager
+    def limit_receive_rates(self, bytes_per_second):
+        """The queues are short, so that heartbeats are not late."""
+        ports = [("dev", f"port{namespace.pid}", "root") for namespace in self._namespaces]
+        for port in ports:
+            self._switch.run_command("tc", "qdisc", "add", *port, "tbf", "rate",
+                                     f"{bytes_per_second}bps", "burst", "64k", "latency", "50ms")
+        yield
+        for port in ports:
+            self._switch.run_command("tc", "qdisc", "delete", *port)
+
     def partition_nodes(self, first_side, second_side):
         self.drop_packets(first_side, second_side)
         self.drop_packets(second_side, first_side)

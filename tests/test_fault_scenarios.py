@@ -3,7 +3,10 @@
 import os
 import subprocess
 
+import pytest
+
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
+from namespace_cluster import NamespaceCluster
 from posix_support import MIB, run_command
 from remote_interpreter import RemoteInterpreter
 
@@ -76,19 +79,30 @@ def test_15_stalled_writer_can_be_killed_and_mount_removed(cluster):
         run_command(*unmount_command, cluster.mounts[0], timeout=20)
 
 
-def test_21_repair_survives_restart_of_source_and_target(cluster):
+@pytest.mark.skipif(os.geteuid() != 0, reason="creates network namespaces")
+def test_21_repair_survives_restart_of_source_and_target(create_cluster):
+    cluster = create_cluster(3, NamespaceCluster)
     files = publish_files(cluster.mounts[0], "asset", range(4 * MIB, 4 * MIB + 48))
-    cluster.erase_nodes(2)
-    cluster.start_node(2)
-    for index in (0, 2):
-        assert cluster.get_status(1)["degraded_group_count"] > 0
-        cluster.kill_nodes(index)
-        cluster.start_node(index)
-    cluster.wait_for_health(index=1, timeout=180)
+
+    def get_used_bytes(index):
+        return cluster.get_node(index)["used_bytes"] or 0
+
+    # All files can be in one group.
+    wait_until(lambda: max(map(get_used_bytes, (1, 2))) >= 96 * MIB)
+    observer, target = sorted((1, 2), key=get_used_bytes)
+    cluster.erase_nodes(target)
+    with cluster.limit_receive_rates(MIB):  # The repair would take over 45 s.
+        cluster.start_node(target)
+        for index in (0, target):
+            wait_until(lambda: cluster.get_status(observer).get("resync", {}).get("copied_bytes"))
+            assert cluster.get_status(observer)["degraded_group_count"] > 0
+            cluster.kill_nodes(index)
+            cluster.start_node(index)
+    cluster.wait_for_health(index=observer, timeout=180)
     assert cluster.get_status()["degraded_group_count"] == 0
-    cluster.check_file_system(1)
+    cluster.check_file_system(observer)
     cluster.kill_nodes(0)  # The writer, which has the first copy of everything.
-    verify_files(cluster.mounts[2], files)
+    verify_files(cluster.mounts[target], files)
 
 
 def test_25_lock_of_dead_node_is_released(cluster):
