@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 
 import pytest
 
@@ -106,6 +107,33 @@ def test_ephemeral_node_is_deleted_with_its_key(machines):
     d.run_command("node", "start")
     a.wait_for_nodes(dict.fromkeys("abcd", "up"))
     verify_files(d.mount, files)
+
+
+@pytest.mark.parametrize("is_ephemeral", [True, False])
+def test_paused_node_resumes_after_its_deletion(machines, is_ephemeral):
+    a, b, c, d, _ = machines
+    retention = ("--set", "ephemeral_retention_seconds=3")
+    a.configure_node("init", *retention)
+    a.run_command("node", "start")
+    for machine in (b, c):
+        machine.join_cluster(a, *retention)
+    d.join_cluster(a, "--ephemeral" if is_ephemeral else "--set=has_disk=false")
+    files = publish_files(d.mount, "frame")
+    pid = int((d.directory / "run/pid").read_text())
+    os.kill(pid, signal.SIGSTOP)
+    if not is_ephemeral:
+        wait_until(lambda: a.run_command("node", "remove", "d", check=False).returncode == 0)
+    a.wait_for_nodes(dict.fromkeys("abc", "up"))
+    verify_files(b.mount, files)
+    os.kill(pid, signal.SIGCONT)
+
+    if is_ephemeral:
+        call = subprocess.run(["mkdir", d.mount / "shot"], capture_output=True, timeout=60)
+        assert b"not connected" in call.stderr
+        wait_until(lambda: not is_process_running(pid))
+        assert "wutong node rekey" in (d.directory / "run/log").read_text()
+    else:
+        wait_until(lambda: "wutong node rekey" in d.run_command("status", check=False).stdout)
 
 
 def test_cluster_grows_and_survives_replacement_of_first_controller(machines):

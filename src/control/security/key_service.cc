@@ -24,6 +24,15 @@ bool IsPermanentRefusal(const Result<>& result) {
          refusal == rpc::Refusal::kUnexpectedServerKey;
 }
 
+// One controller may be down, or have an old keyring.
+bool IsKeyRevoked(const std::vector<Result<>>& results) {
+  const auto is_key_unknown = [](const Result<>& result) {
+    return !result && rpc::GetRefusal(result.error()) == rpc::Refusal::kUnknownKey;
+  };
+  return std::ranges::none_of(results, &Result<>::has_value) &&
+         2 * std::ranges::count_if(results, is_key_unknown) > std::ssize(results);
+}
+
 }  // namespace
 
 KeyService::KeyService(EventLoop& loop, Network& network, rpc::RpcEndpoint& rpc, KeyStore& keys,
@@ -127,6 +136,7 @@ Task<> KeyService::PollControllers() {
     keys_.ExpireSharedKey();
     if (options_.is_member()) {
       has_joined = true;
+      refused_poll_count = 0;
       continue;
     }
     const std::optional<SharedKey> shared_key = keys_.GetCredentials().shared_key;
@@ -138,13 +148,20 @@ Task<> KeyService::PollControllers() {
                           : FetchKeyring(controller, keys_.GetKeyring().version));
     }
     const std::vector<Result<>> results = co_await WhenAll(std::move(polls));
-    // A refusal is not authenticated, so it must not end a node whose mount is in use.
+    // A refusal is not authenticated, so it must not end a permanent node whose mount is in use.
+    // Whoever can forge those of an ephemeral node can also cut it off until it is deleted.
     const bool is_refused =
-        !has_joined && !results.empty() && std::ranges::all_of(results, IsPermanentRefusal);
+        has_joined ? options_.is_ephemeral && IsKeyRevoked(results)
+                   : !results.empty() && std::ranges::all_of(results, IsPermanentRefusal);
     refused_poll_count = is_refused ? refused_poll_count + 1 : 0;
     if (refused_poll_count < kMaxRefusedPollCount) continue;
     Error refusal = results.front().error();
-    if (rpc::GetRefusal(refusal) == rpc::Refusal::kUnknownKey) {
+    if (has_joined) {
+      refusal.message = fmt::format(
+          "the controllers have deleted ephemeral node {:?} while it was paused or cut off; to add "
+          "it again, run 'wutong node rekey'",
+          options_.name);
+    } else if (rpc::GetRefusal(refusal) == rpc::Refusal::kUnknownKey) {
       refusal.message = fmt::format(
           "the controllers refuse the key of node {:?}, which was revoked or never registered; to "
           "add the node again, run 'wutong node rekey'",

@@ -10,14 +10,16 @@ namespace wutong::security {
 struct KeyServiceOptions {
   std::string name;
   bool is_controller = false;
+  bool is_ephemeral = false;
   KeyFiles files;
   std::function<std::vector<Address>()> list_controllers;
-  // Whether the node is a member, and so receives the keyring with the map.
+  // Whether the node is a member, and so receives the keyring with the map. An ephemeral node also
+  // needs a lease for that, because no controller tells a deleted node of its fence.
   std::function<bool()> is_member;
   // Gets the controllers' etcd keys after each change of the keyring.
   std::function<void(std::set<std::string>)> on_etcd_keys;
   // Called if, before the node's first join, every other controller refuses its key or its wire
-  // versions.
+  // versions. Also called if the controllers have deleted this ephemeral node.
   std::function<void(Error)> on_refusal;
 };
 

@@ -139,9 +139,15 @@ security::KeyServiceOptions MakeKeyServiceOptions(const config::NodeConfig& conf
                                                   node::Node& node, etcd::EtcdSupervisor* etcd) {
   return {.name = config.name,
           .is_controller = config.is_controller,
+          .is_ephemeral = config.is_ephemeral,
           .files = GetKeyFiles(config),
           .list_controllers = [&node] { return node.GetControllers(); },
-          .is_member = [&node] { return node.GetIncarnation() != nullptr; },
+          .is_member =
+              [&node] {
+                cluster::Membership* membership = FindMembership(&node);
+                return membership != nullptr &&
+                       (!node.GetOptions().is_ephemeral || membership->HasLease());
+              },
           .on_etcd_keys =
               [etcd](std::set<std::string> keys) {
                 if (etcd != nullptr) etcd->SetTrustedKeys(std::move(keys));

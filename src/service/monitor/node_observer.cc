@@ -81,8 +81,17 @@ Task<HealthWarning> NodeObserver::DiagnoseControllers(Error error) {
           map->nodes, [&](const auto& entry) { return entry.second.address == address; });
     });
   }
-  const auto reports = co_await cluster::CollectVoterReports(node_.GetRpcEndpoint(), controllers);
-  co_return MakeNoControllerWarning(error, std::move(controllers), reports);
+  std::vector<Address> refusing_addresses;
+  const auto reports = co_await cluster::CollectVoterReports(node_.GetRpcEndpoint(), controllers,
+                                                             {}, &refusing_addresses);
+  HealthWarning warning = MakeNoControllerWarning(error, std::move(controllers), reports);
+  if (reports.empty() && !refusing_addresses.empty()) {
+    warning.detail = fmt::format(
+        "the controller at {} refuses this node's key, so the cluster may have removed this node",
+        refusing_addresses.front());
+    warning.remedy = "stop this node; to add it again, run 'wutong node rekey'";
+  }
+  co_return warning;
 }
 
 Task<Result<cluster::ClusterStatus>> NodeObserver::GetRecentStatus() {
