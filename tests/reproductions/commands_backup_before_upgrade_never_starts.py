@@ -53,12 +53,12 @@ def restore_system_disks(root_directory: Path) -> str:
         machines[0].run_command("node", "take-over", "--other-controllers-are-lost")
         machines[0].try_command("node", "start")  # "Start only that node."
         machines[0].try_command("node", "wait", "--timeout", 40)
-        # "If a node's key is refused, replace it."
+        # "Replace the key of every other, and only then start them, together."
         if token := machines[0].try_command("token").stdout.strip():
             for machine in machines[1:]:
                 machine.stop_node()
                 machine.try_command("node", "rekey", token)
-                machine.try_command("node", "start")
+            run_in_parallel(lambda machine: machine.try_command("node", "start"), machines[1:])
     if failure := find_read_failure(machines[0], files, 15):
         raise PromiseBroken(f"expected all files, got {machines[0].describe_status()}; {failure}")
     return "expected all files, got all files"

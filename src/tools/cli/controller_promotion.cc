@@ -47,7 +47,7 @@ Result<> ReplaceRevokedKey(const config::NodeConfig& config, security::KeyStore&
       credentials, AddOwnController(keys.GetKeyring(), config, credentials)));
   fmt::print(
       "Node {:?} had a revoked key, and now has a new one. Start only this node, and once it has "
-      "joined, run 'wutong node rekey' on every other.\n",
+      "joined, run 'wutong node rekey' on every other, and then start them together.\n",
       config.name);
   return {};
 }

@@ -496,6 +496,7 @@ std::vector<Address> ActiveController::ListPeersToProbe(const JoinRequest& reque
 Result<bool> ActiveController::MayAdmit(const JoinRequest& request, Duration delay) {
   const TimePoint now = loop_.GetTime();
   if (!verifier_.IsVerified() || exits_.HasExited(request.process)) return false;
+  if (verifier_.IsAwaitingRekeyedNodes(now)) return false;
   if (CountRequiredGroups(request.disks) > draft_.groups.size()) return false;
   if (draft_.nodes.empty() && verifier_.IsAwaitingFirstMap()) return false;
   const std::optional<NodeId> id = FindNodeByName(draft_, request.identity.name);

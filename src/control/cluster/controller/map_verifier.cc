@@ -79,6 +79,9 @@ Result<> MapVerifier::RecordJoin(const JoinRequest& request, TimePoint now) {
   }
   requests_[name] = {now, CountRequiredGroups(request.disks)};
   if (!is_verified_) first_request_time_ = first_request_time_.value_or(now);
+  if (rekeyed_nodes_.erase(name) != 0 && !rekeyed_nodes_deadline_) {
+    rekeyed_nodes_deadline_ = now + kNodeTimeout;
+  }
   return {};
 }
 
@@ -243,6 +246,21 @@ bool MapVerifier::HasEnoughJoinRequests() const {
   return margin > 0;
 }
 
+std::set<std::string> MapVerifier::ListNodesNeedingKeys(const ClusterMap& map) const {
+  const auto has_own_key = [this](const auto& entry) {
+    return entry.second.link_key == keyring_->GetOwnLinkKey();
+  };
+  if (keyring_ == nullptr || requests_.size() > 1 || map.keyring.records.empty() ||
+      std::ranges::any_of(map.keyring.records, has_own_key)) {
+    return {};
+  }
+  std::set<std::string> names;
+  for (const auto& [id, node] : map.nodes) {
+    if (node.incarnation != 0 && !requests_.contains(node.name)) names.insert(node.name);
+  }
+  return names;
+}
+
 std::optional<ClusterMap> MapVerifier::Update(TimePoint now) {
   const auto is_expired = [now](const auto& entry) {
     return now > entry.second + kRequestLifetime;
@@ -267,6 +285,8 @@ std::optional<ClusterMap> MapVerifier::Update(TimePoint now) {
   if (newer_map_ && now < lease_expiry_time_) return std::nullopt;
   is_verified_ = true;
   storage_node_map_.reset();
+  rekeyed_nodes_ = newer_map_ ? ListNodesNeedingKeys(*newer_map_) : std::set<std::string>();
+  rekeyed_nodes_deadline_.reset();
   requests_.clear();
   std::optional<ClusterMap> map = std::exchange(newer_map_, std::nullopt);
   if (map) {

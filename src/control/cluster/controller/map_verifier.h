@@ -49,6 +49,11 @@ class MapVerifier {
   // An empty store may be that of a takeover. It is that of a new cluster once every node of the
   // keyring has asked to join, without a map and without data.
   bool IsAwaitingFirstMap() const;
+  // A takeover with a new key restores a map alone, because the other nodes need that map to get
+  // their keys. The wait for later maps therefore begins again when the first of them asks to join.
+  bool IsAwaitingRekeyedNodes(TimePoint now) const {
+    return !rekeyed_nodes_.empty() && rekeyed_nodes_deadline_ && now < *rekeyed_nodes_deadline_;
+  }
   MapProblems GetProblems() const;
 
  private:
@@ -82,6 +87,9 @@ class MapVerifier {
   std::vector<std::string> ListAwaitedFounders() const;
   std::vector<std::string> ListNodesBeyondMap() const;
   bool HasEnoughJoinRequests() const;
+  // The nodes that run in `map` and have not asked to join, if only this node has, with a key that
+  // `map` lacks.
+  std::set<std::string> ListNodesNeedingKeys(const ClusterMap& map) const;
 
   const ClusterMap& stored_;
   const LocalKeyring* keyring_;
@@ -104,6 +112,8 @@ class MapVerifier {
   bool is_newer_map_from_storage_node_ = false;
   Epoch highest_offered_epoch_ = 0;
   TimePoint lease_expiry_time_;
+  std::set<std::string> rekeyed_nodes_;  // Those that have not asked to join since the restore.
+  std::optional<TimePoint> rekeyed_nodes_deadline_;
 };
 
 }  // namespace wutong::cluster

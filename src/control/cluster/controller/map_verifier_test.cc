@@ -36,5 +36,63 @@ TEST(MapVerifierTest, RestoresMapOfNodeWhoseDiskIsNotOpen) {
   EXPECT_FALSE(IsLaterMapRestored(DiskState::kOnline));
 }
 
+class FixedKeyring : public LocalKeyring {
+ public:
+  const Keyring& GetKeyring() const override { return keyring_; }
+  const std::string& GetOwnLinkKey() const override { return own_key_; }
+  void RecordCommittedKeyring(const Keyring& /*keyring*/) override {}
+  void ReplaceKeyring(Keyring /*keyring*/) override {}
+
+ private:
+  Keyring keyring_;
+  std::string own_key_ = "new key";
+};
+
+// Node "a" takes over alone, with a map in which "b" and "c" run.
+class LoneTakeoverTest : public testing::Test {
+ protected:
+  void RestoreMap(const std::string& key_in_map) {
+    ClusterMap map{.epoch = 10, .cluster_id = 1};
+    map.nodes = {{0, {.name = "a"}},
+                 {1, {.name = "b", .incarnation = 2}},
+                 {2, {.name = "c", .incarnation = 3}}};
+    map.keyring.records["a"].link_key = key_in_map;
+    map.groups.emplace_back();
+    JoinRequest request{.identity = {.name = "a"}};
+    request.persisted_map = map;
+    CHECK(verifier_.RecordJoin(request, TimePoint()));
+    stored_ = verifier_.Update(TimePoint() + 1min).value();
+  }
+
+  // Returns whether joins wait after the request.
+  bool AskToJoin(const std::string& name, Duration time) {
+    CHECK(verifier_.RecordJoin({.identity = {.name = name}}, TimePoint() + time));
+    return verifier_.IsAwaitingRekeyedNodes(TimePoint() + time);
+  }
+
+  FixedKeyring keyring_;
+  ClusterMap stored_;
+  MapVerifier verifier_{stored_, &keyring_, /*term_id=*/1};
+};
+
+TEST_F(LoneTakeoverTest, AdmitsRekeyedNodesOnceAllHaveOfferedTheirMaps) {
+  RestoreMap("revoked key");
+  EXPECT_FALSE(AskToJoin("a", 61s));
+  EXPECT_TRUE(AskToJoin("b", 600s));
+  EXPECT_FALSE(AskToJoin("c", 601s));
+}
+
+TEST_F(LoneTakeoverTest, WaitsThirtySecondsForAbsentNode) {
+  RestoreMap("revoked key");
+  EXPECT_TRUE(AskToJoin("b", 600s));
+  EXPECT_TRUE(AskToJoin("b", 629s));
+  EXPECT_FALSE(AskToJoin("b", 630s));
+}
+
+TEST_F(LoneTakeoverTest, WaitsOnlyOnceIfKeyIsUnchanged) {
+  RestoreMap(keyring_.GetOwnLinkKey());
+  EXPECT_FALSE(AskToJoin("b", 600s));
+}
+
 }  // namespace
 }  // namespace wutong::cluster
