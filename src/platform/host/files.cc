@@ -40,7 +40,7 @@ Result<real_runtime::OwnedDescriptor> LockPrivateFile(const Path& path) {
   return file;
 }
 
-std::unexpected<Error> MakeSystemError(std::string_view operation, const std::string& subject) {
+std::unexpected<Error> MakeSystemError(std::string_view operation, std::string_view subject) {
   const int error_number = errno;
   return real_runtime::MakeErrnoError(
       error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo,

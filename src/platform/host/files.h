@@ -16,7 +16,12 @@ namespace wutong::host {
 using Path = std::filesystem::path;
 
 // Describes the current `errno`: kNotFound for ENOENT, otherwise kIo.
-std::unexpected<Error> MakeSystemError(std::string_view operation, const std::string& subject);
+// Its arguments must need no allocation, which can change `errno` although it succeeds.
+std::unexpected<Error> MakeSystemError(std::string_view operation, std::string_view subject);
+std::unexpected<Error> MakeSystemError(std::string_view operation,
+                                       const std::same_as<Path> auto& subject) {
+  return MakeSystemError(operation, subject.native());
+}
 
 bool IsPathPresent(const Path& path);
 // Whether `path` is `directory` or is below it. Compares the components, and accesses nothing.
