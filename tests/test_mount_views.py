@@ -5,15 +5,19 @@ import errno
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
-from local_cluster import run_wutong, wait_until
+from local_cluster import WUTONG, run_wutong, wait_until
 from posix_support import get_errno, requires_root, run_command
+
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 @pytest.fixture
@@ -204,6 +208,34 @@ def test_lost_nested_mount_fails_until_it_is_unmounted(propagating_cluster):
         assert [os.listdir(view) for view in views] == [["frame"]] * 3
 
 
+@requires_root
+@pytest.mark.skipif(KERNEL_VERSION < (6, 5), reason="open in docs/known-issues.md")
+def test_sandbox_that_starts_between_unmounts_stays_read_only(propagating_cluster):
+    """strace delays each unmount of the starting node, and sandboxes start meanwhile."""
+    cluster = propagating_cluster
+    mount = cluster.mounts[2]
+    cluster.stop_node(2)
+    # A remount fails if its mount has just been detached.
+    script = 'until mount -ic -o remount,bind,ro none "$0"; do :; done'
+    with contextlib.ExitStack() as stack:
+        start = stack.enter_context(subprocess.Popen(
+            ["strace", "-D", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=umount2",
+             "-e", "inject=umount2:delay_enter=200000", WUTONG, "local", "start",
+             cluster.directory, "2"]))
+        sandboxes = []
+        while start.poll() is None:
+            sandboxes.append(stack.enter_context(start_sandbox(mount, script)))
+            time.sleep(0.05)
+        assert start.returncode == 0
+        wait_until(lambda: cluster.is_node_ready(2))
+        errors = {get_errno(Path(f"{sandbox}/root{mount}/new").touch) for sandbox in sandboxes}
+        assert errors == {errno.EROFS}
+        (mount / "local").mkdir()
+        run_command("mount", "-t", "tmpfs", "propagated", mount / "local")
+        stack.callback(run_command, "umount", mount / "local")
+        assert " propagated " in (sandboxes[0] / "mountinfo").read_text()
+
+
 READ_ONLY_THREAD = """
 import ctypes, os, subprocess, sys, threading
 def run_sandbox():
@@ -217,7 +249,7 @@ threading.Thread(target=run_sandbox).start()
 
 
 @requires_root
-@pytest.mark.xfail(reason="open in docs/known-issues.md; see journal/1500")
+@pytest.mark.skipif(KERNEL_VERSION < (6, 12), reason="NS_MNT_GET_NEXT needs Linux 6.12")
 def test_new_mount_stays_read_only_in_namespace_without_process(propagating_cluster):
     mount = propagating_cluster.mounts[2]
     with subprocess.Popen([sys.executable, "-c", READ_ONLY_THREAD, mount], stdin=subprocess.PIPE,

@@ -9,7 +9,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include <functional>
+#include <array>
 #include <future>
 #include <set>
 #include <thread>
@@ -46,6 +46,11 @@ OwnedDescriptor OpenNamespace(const Path& path) {
   if (!ReadLink(link).starts_with(kNamespacePrefix)) return OwnedDescriptor();
   return OwnedDescriptor(open(link.c_str(), O_RDONLY | O_CLOEXEC));
 }
+
+// NS_MNT_GET_NEXT and NS_MNT_GET_PREV of Linux 6.12. Both fail at the end of the kernel's list.
+using NamespaceInfo = std::array<uint64_t, 2>;
+constexpr std::array kNeighbourRequests = {_IOR(NSIO, 11, NamespaceInfo),
+                                           _IOR(NSIO, 12, NamespaceInfo)};
 
 Result<OwnedDescriptor> OpenMountRoot(const Path& mount_point, const std::string& device) {
   const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
@@ -107,16 +112,18 @@ uint64_t MountNamespace::GetUniqueId() const {
   return ioctl(descriptor_.Get(), kGetIdRequest, &id) == 0 ? id : GetId();
 }
 
-std::vector<std::shared_ptr<const MountNamespace>> ListMountNamespaces() {
-  std::vector<std::shared_ptr<const MountNamespace>> namespaces = {
-      std::make_shared<MountNamespace>()};
-  std::set<std::string> names = {ReadLink(namespaces.front()->GetPath())};
+void VisitMountNamespaces(
+    const std::function<void(const std::shared_ptr<const MountNamespace>&)>& visit) {
+  const auto own_namespace = std::make_shared<const MountNamespace>();
+  visit(own_namespace);
+  std::set<std::string> names = {ReadLink(own_namespace->GetPath())};
   const auto add_namespace = [&](const Path& path, const std::string& name) {
     if (!name.starts_with(kNamespacePrefix) || names.contains(name)) return;
-    auto mount_namespace = std::make_shared<MountNamespace>(path);
+    const auto mount_namespace = std::make_shared<const MountNamespace>(path);
     const ino_t id = mount_namespace->GetId();
     if (id != 0 && names.insert(fmt::format("{}{}]", kNamespacePrefix, id)).second) {
-      namespaces.push_back(std::move(mount_namespace));
+      visit(mount_namespace);
+      std::ignore = own_namespace->Enter();  // If this fails, so has any Enter of `visit`.
     }
   };
   for (const auto& [path, stack] : ReadMountStacks()) add_namespace(path, stack.back().root);
@@ -130,7 +137,14 @@ std::vector<std::shared_ptr<const MountNamespace>> ListMountNamespaces() {
       add_namespace(link->path(), ReadLink(link->path()));
     }
   }
-  return namespaces;
+  for (const auto request : kNeighbourRequests) {
+    OwnedDescriptor current = OpenNamespace(own_namespace->GetPath());
+    NamespaceInfo info{};
+    while ((current = OwnedDescriptor(ioctl(current.Get(), request, info.data())))) {
+      const Path link = GetOwnDescriptorPath(current.Get());
+      add_namespace(link, ReadLink(link));
+    }
+  }
 }
 
 bool DetachMount(const OwnedDescriptor& root) {

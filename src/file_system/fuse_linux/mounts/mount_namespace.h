@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "fuse_linux/mounts/mount_table.h"
@@ -39,9 +40,12 @@ class MountNamespace {
   bool has_other_owner_ = false;
 };
 
-// Returns the node's namespace, and then the others that a process, a descriptor or a bind mount
-// keeps.
-std::vector<std::shared_ptr<const MountNamespace>> ListMountNamespaces();
+// Visits the node's namespace, the others that a process, a descriptor or a bind mount keeps, and
+// from Linux 6.12 on all the rest. `visit` may call Enter, and the thread returns to the node's
+// namespace. It should keep only those that it needs: concurrent scans that held all of them would
+// keep each other's unused namespaces alive.
+void VisitMountNamespaces(
+    const std::function<void(const std::shared_ptr<const MountNamespace>&)>& visit);
 
 // Detaches a result of OpenMount from the calling thread's namespace.
 bool DetachMount(const real_runtime::OwnedDescriptor& root);

@@ -41,6 +41,11 @@ Result<> MountOnTop(const OwnedDescriptor& tree, const OwnedDescriptor& root) {
   return MoveMount(tree, root.Get(), "");
 }
 
+Result<> DetachTopmostMount(const Path& mount_point) {
+  if (umount2(mount_point.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
+  return MakeSystemError("unmount", mount_point);
+}
+
 HostMount GetTopmostMount(const Path& mount_point) {
   const MountStacks stacks = ReadMountStacks();
   return stacks.contains(mount_point) ? stacks.at(mount_point).back() : HostMount();

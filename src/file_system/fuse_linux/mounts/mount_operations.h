@@ -18,6 +18,8 @@ Result<> SetPropagation(const real_runtime::OwnedDescriptor& root, uint64_t prop
 // Does not propagate to the node's namespace.
 Result<> MountOnTop(const real_runtime::OwnedDescriptor& tree,
                     const real_runtime::OwnedDescriptor& root);
+// Also aborts its connection.
+Result<> DetachTopmostMount(const std::filesystem::path& mount_point);
 HostMount GetTopmostMount(const std::filesystem::path& mount_point);
 // Logs `result` if it is an error.
 void ReportFailure(const Result<>& result, const std::filesystem::path& mount_point,

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/log.h"
+#include "fuse_linux/mounts/mount_operations.h"
 #include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/mounts/mount_views.h"
 #include "fuse_linux/mounts/view_isolation.h"
@@ -24,12 +25,6 @@ namespace {
 
 constexpr std::chrono::seconds kProbeTimeout{2};
 constexpr unsigned kMoveMountBeneath = 0x200;  // Newer than Debian 12's <sys/mount.h>.
-
-Result<> DetachTopmostMount(const std::filesystem::path& mount_point) {
-  if (umount2(mount_point.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
-  return real_runtime::MakeErrnoError(ErrorCode::kIo,
-                                      fmt::format("cannot unmount {:?}", mount_point.native()));
-}
 
 Result<real_runtime::OwnedDescriptor> MountWithLibfuse(const std::filesystem::path& mount_point,
                                                        const std::string& source,
@@ -69,8 +64,7 @@ Result<real_runtime::OwnedDescriptor> CreateDetachedMount(int device, const std:
   for (const auto& [key, value] : options) {
     if (fsconfig(context.Get(), value.empty() ? FSCONFIG_SET_FLAG : FSCONFIG_SET_STRING, key,
                  value.empty() ? nullptr : value.c_str(), 0) != 0) {
-      return real_runtime::MakeErrnoError(ErrorCode::kIo,
-                                          fmt::format("cannot set the mount option {}", key));
+      return host::MakeSystemError("set the mount option", key);
     }
   }
   if (fsconfig(context.Get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
@@ -94,20 +88,15 @@ Result<> AttachOverDeadMount(const std::filesystem::path& mount_point, int mount
         0) {
       return {};
     }
-    return real_runtime::MakeErrnoError(ErrorCode::kIo,
-                                        fmt::format("cannot mount {:?}", mount_point.native()));
+    return host::MakeSystemError("mount", mount_point);
   };
   IsolateLockedViews(mount_point);
   // Where the new mount goes on top, each start would leave one more. One dead mount must remain.
   if (CountStackedMounts(mount_point) > 1) {
     TRY(PreserveViews(mount_point, MountChange::kUncover, detach_dead_mounts));
   }
-  if (const std::optional<std::string> dead_device = FindMountDevice(mount_point);
-      dead_device && attach(kMoveMountBeneath)) {
-    return PreserveViews(mount_point, MountChange::kUncover, [&]() -> Result<> {
-      while (FindMountDevice(mount_point) == dead_device) TRY(DetachTopmostMount(mount_point));
-      return {};
-    });
+  if (FindMountDevice(mount_point) && attach(kMoveMountBeneath)) {
+    return UncoverNewMount(mount_point, mount);
   }
   // Before Linux 6.5, the dead mount has to stay under the new one.
   return PreserveViews(mount_point, MountChange::kMountOnTop, std::bind_front(attach, 0));
@@ -213,8 +202,7 @@ Result<> AbortConnection(const std::string& mount_point) {
   if (root && (umount2(path.c_str(), MNT_FORCE | UMOUNT_NOFOLLOW) == 0 || errno == EBUSY)) {
     return {};
   }
-  return real_runtime::MakeErrnoError(ErrorCode::kIo,
-                                      fmt::format("cannot abort the mount {:?}", path.native()));
+  return host::MakeSystemError("abort the mount", path);
 }
 
 Result<> RemoveDeadMount(const std::string& mount_point) {

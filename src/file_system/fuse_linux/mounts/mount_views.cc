@@ -40,13 +40,12 @@ MountView GetMountView(const MountStacks& stacks, const Path& mount_point) {
 std::vector<NamespaceView> ListViews(const Path& mount_point, const HostMount& own_mount,
                                      const std::set<std::string>& covered_directories) {
   if (!own_mount.IsWutong() || own_mount.root != "/") return {};
-  const auto namespaces = ListMountNamespaces();
   std::vector<NamespaceView> views;
-  for (const std::shared_ptr<const MountNamespace>& mount_namespace : namespaces) {
+  VisitMountNamespaces([&](const std::shared_ptr<const MountNamespace>& mount_namespace) {
     if (const Result<> result = mount_namespace->Enter(); !result) {
       Log(LogLevel::kWarning, "cannot look for restricted copies of {:?}: {}", mount_point.native(),
           result.error().message);
-      continue;
+      return;
     }
     const MountStacks stacks = ReadMountStacks(".");
     for (const auto& [path, stack] : stacks) {
@@ -62,8 +61,7 @@ std::vector<NamespaceView> ListViews(const Path& mount_point, const HostMount& o
                          topmost.device != own_mount.device});
       }
     }
-  }
-  std::ignore = namespaces.front()->Enter();  // If this fails, so has each call above.
+  });
   return views;
 }
 

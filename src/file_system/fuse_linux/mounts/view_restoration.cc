@@ -77,6 +77,12 @@ Result<> CoverMount(const OwnedDescriptor& root) {
                     root);
 }
 
+// A remount that has resolved its path can be waiting for the kernel's lock of all mounts. A change
+// of the propagation queues behind it, even if it then fails because `dead_root` is detached.
+void WaitForRemounts(const OwnedDescriptor& dead_root) {
+  std::ignore = SetPropagation(dead_root, MS_PRIVATE);
+}
+
 // Changes the namespace of its thread.
 class ViewPreserver {
  public:
@@ -85,8 +91,7 @@ class ViewPreserver {
 
   bool MayPropagate() const { return MayReceiveChange(own_mount_); }
 
-  void CoverViews() {
-    const std::set<std::string> covered_directories = ListAffectedDirectories();
+  void CoverOwnView() const {
     // A namespace that is created from now on inherits this cover. With it, the unmounts of nested
     // mounts would not propagate, and their file systems would stay busy.
     if (kind_ == MountChange::kUncover && own_view_.nested_mounts.empty()) {
@@ -95,7 +100,10 @@ class ViewPreserver {
         ReportFailure(CoverMount(*root), mount_point_, own_namespace);
       }
     }
-    for (const NamespaceView& target : ListViews(mount_point_, own_mount_, covered_directories)) {
+  }
+
+  void CoverViews() {
+    for (const NamespaceView& target : ListViews(mount_point_, own_mount_, covered_directories_)) {
       ReportFailure(CoverView(target), mount_point_, *target.mount_namespace);
     }
   }
@@ -110,6 +118,7 @@ class ViewPreserver {
       ReportFailure(AddMountAttributes(*root, attributes), mount_point_, *target.mount_namespace);
     };
     for (const auto& [target, root] : uncovered_views_) {
+      WaitForRemounts(root);
       add_attributes(target,
                      target.view.attributes | (IsDeadMountReadOnly(root) ? MOUNT_ATTR_RDONLY : 0));
     }
@@ -175,6 +184,7 @@ class ViewPreserver {
   const MountChange kind_;
   const HostMount own_mount_ = GetTopmostMount(mount_point_);
   const MountView own_view_ = GetMountView(ReadMountStacks(), mount_point_);
+  const std::set<std::string> covered_directories_ = ListAffectedDirectories();
   std::vector<std::pair<NamespaceView, OwnedDescriptor>> uncovered_views_;
 };
 
@@ -290,6 +300,7 @@ class ViewRestorer {
     }
     TRY(MountOnTop(tree, TRY(open_mount(index))));
     // A starting sandbox may have set the flag since the view was read.
+    WaitForRemounts(dead_root);
     return IsDeadMountReadOnly(dead_root) ? AddMountAttributes(tree, MOUNT_ATTR_RDONLY)
                                           : Result<>();
   }
@@ -349,10 +360,42 @@ Result<> PreserveViews(const Path& mount_point, MountChange kind,
                        const std::function<Result<>()>& change) {
   ViewPreserver preserver(mount_point, kind);
   if (!preserver.MayPropagate()) return change();
+  std::thread(&ViewPreserver::CoverOwnView, &preserver).join();
   std::thread(&ViewPreserver::CoverViews, &preserver).join();
   TRY(change());
   std::thread(&ViewPreserver::CopyAttributes, &preserver).join();
   return {};
+}
+
+// A namespace that is copied from the node's during the scan must not receive the unmount. So the
+// node's mounts stop propagating, and the unmount starts from an earlier copy of its namespace.
+Result<> UncoverNewMount(const Path& mount_point, int new_mount) {
+  ViewPreserver preserver(mount_point, MountChange::kUncover);
+  if (!preserver.MayPropagate()) return DetachTopmostMount(mount_point);
+  const OwnedDescriptor new_root(dup(new_mount));
+  const OwnedDescriptor dead_root(open(mount_point.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  const OwnedDescriptor peer = TRY(CloneMount(new_mount, "", 0));
+  const MountNamespace own_namespace;
+  const auto uncover = [&]() -> Result<> {
+    if (unshare(CLONE_NEWNS) != 0) return MakeSystemError("copy the namespace of", mount_point);
+    const OwnedDescriptor copied_root(open(mount_point.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    const MountNamespace copy(Path(kProcDirectory) / "thread-self/ns/mnt");
+    TRY(own_namespace.Enter());
+    TRY(SetPropagation(dead_root, MS_PRIVATE, AT_RECURSIVE));
+    TRY(SetPropagation(new_root, MS_PRIVATE));
+    preserver.CoverViews();
+    TRY(copy.Enter());
+    if (!DetachMount(copied_root)) return MakeSystemError("unmount", mount_point);
+    TRY(own_namespace.Enter());
+    TRY(DetachTopmostMount(mount_point));
+    if (move_mount(peer.Get(), "", new_mount, "",
+                   MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH | MOVE_MOUNT_SET_GROUP) != 0) {
+      return MakeSystemError("restore the propagation of", mount_point);
+    }
+    preserver.CopyAttributes();
+    return {};
+  };
+  return std::async(std::launch::async, uncover).get();
 }
 
 std::future<void> StartRestoringViews(ViewRestoration restoration) {

@@ -23,6 +23,10 @@ enum class MountChange : uint8_t {
 Result<> PreserveViews(const std::filesystem::path& mount_point, MountChange kind,
                        const std::function<Result<>()>& change);
 
+// Detaches the dead mount that is on top of `new_mount`, in every namespace that it propagates to.
+// Unlike kUncover, this also spares a view that is created and restricted meanwhile.
+Result<> UncoverNewMount(const std::filesystem::path& mount_point, int new_mount);
+
 struct ViewRestoration {
   std::filesystem::path mount_point;
   // The new mount, if the dead one is still at `mount_point` because it has nested mounts.
