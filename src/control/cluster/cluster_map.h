@@ -82,6 +82,7 @@ struct IncarnationRecord {
   uint64_t log_change_sequence = 0;       // Of the SetLogGroups request that was applied last.
   uint64_t disk_change_sequence = 0;      // Likewise for SetDisks.
   ProcessToken process = ProcessToken::kNone;
+  uint64_t snapshot_change_sequence = 0;  // Likewise for CreateSnapshot and SnapshotSchedule.
 
   // Whether all that the fenced incarnation has logged is home. It then holds no lock.
   bool IsReplayed() const { return last_sequence.has_value(); }

@@ -17,6 +17,7 @@
 #include "fs/files/write_back.h"
 #include "fs/files/write_marks.h"
 #include "fs/node_file_system.h"
+#include "fs/snapshots/deletion_record.h"
 #include "fs/snapshots/pre_image_allocator.h"
 #include "fs/space/allocator.h"
 #include "fs/space/serial_numbers.h"
@@ -81,7 +82,9 @@ struct Session {
 
   std::unordered_map<InodeNumber, lock::LockPin> open_pins;  // kOpen on each open file.
   Semaphore rename_mutex;
-  int peer_refresh_count = 0;  // Of the calls that wait in RefreshPeers.
+  Semaphore snapshot_request_mutex;               // See RequestSnapshotChange.
+  std::optional<DeletionRecord> deletion_record;  // See LoadDeletionRecord.
+  int peer_refresh_count = 0;                     // Of the calls that wait in RefreshPeers.
   DelayQueue new_orphans{loop, OpenDeadlines::kGracePeriod};
 };
 

@@ -3,6 +3,8 @@
 
 #include <filesystem>
 
+#include "block/block_disk.h"
+#include "cluster/protocol.h"
 #include "fs/snapshots/exclusion.h"
 #include "fs/snapshots/snapshot_diff.h"
 #include "fsck/accept_loss.h"
@@ -290,6 +292,110 @@ TEST(SnapshotTest, InterruptedRequestDoesNotCreateADeletedOneAgain) {
   EXPECT_THAT(farm.GetTable().records, IsEmpty());
 }
 
+// The link to the controller may deliver a request several times, and late.
+TEST(SnapshotTest, LateDuplicateOfARequestChangesNothing) {
+  SnapshotFarm farm;
+  const auto deliver = [&](uint64_t sequence, cluster::SnapshotChange change) {
+    const NodeId controller = farm.GetMembership(farm.FindActiveController().value()).GetNodeId();
+    EXPECT_TRUE(farm.RunTask(
+        3, farm.GetMembership(3).Call(controller,
+                                      cluster::ChangeMapRequest{sequence, std::move(change), {}})));
+    farm.RunFor(5s);
+  };
+  deliver(1000, cluster::CreateSnapshot{1, "1"});
+  ASSERT_EQ(farm.GetTable().records.size(), 1);
+  farm.Delete(1);
+  deliver(1000, cluster::CreateSnapshot{1, "1"});
+  EXPECT_THAT(farm.GetTable().records, IsEmpty());
+
+  deliver(1001, cluster::SnapshotSchedule{1, 0});
+  deliver(1002, cluster::SnapshotSchedule{24, 0});
+  deliver(1001, cluster::SnapshotSchedule{1, 0});
+  EXPECT_EQ(farm.GetTable().schedule.hourly_count, 24);
+}
+
+TEST(SnapshotTest, ConcurrentRequestsOfOneNodeAllSucceed) {
+  SnapshotFarm farm;
+  std::vector<PendingCall<void>> calls;
+  for (fs::SnapshotId id = 1; id <= 8; ++id) {
+    calls.push_back(farm.StartChange(3, cluster::CreateSnapshot{id, std::to_string(id)}));
+  }
+  for (const PendingCall<void>& call : calls) EXPECT_TRUE(farm.WaitForCall(call));
+}
+
+// Every copy of the cluster map: in the consensus store, on the system disks and on the data disks.
+class MapBackup {
+ public:
+  explicit MapBackup(SnapshotFarm& farm) : farm_(farm), consensus_(farm.GetConsensusState()) {
+    for (size_t index = 0; index < farm.GetNodeCount(); ++index) {
+      block::BlockDisk disk = OpenDisk(index);
+      copies_.push_back({farm.CopyDisk(index).map_storage,
+                         farm.RunTask(index, disk.LoadMap()).value(),
+                         farm.RunTask(index, disk.LoadMapDeltas()).value()});
+    }
+  }
+
+  // Restarts the cluster with these maps, and with its current blocks.
+  void Restore() {
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      block::BlockDisk disk = OpenDisk(index);
+      ASSERT_TRUE(farm_.RunTask(index, disk.LoadMap()));
+      ASSERT_TRUE(farm_.RunTask(index, disk.SaveMap(copies_[index].map)));
+      if (copies_[index].deltas.empty()) continue;
+      ASSERT_TRUE(farm_.RunTask(index, disk.SaveMapDeltas(copies_[index].deltas)));
+    }
+    for (size_t index = 0; index < copies_.size(); ++index) farm_.KillNode(index);
+    farm_.GetConsensusState() = consensus_;
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      farm_.RestoreDisk(index, {farm_.CopyDisk(index).image, copies_[index].system_disk});
+      farm_.StartNode(index);
+    }
+    ASSERT_TRUE(farm_.WaitUntil([&] { return farm_.IsReady(0); }));
+  }
+
+ private:
+  struct NodeCopy {
+    cluster::MemoryMapStorage system_disk;
+    Buffer map;
+    Buffer deltas;
+  };
+
+  block::BlockDisk OpenDisk(size_t index) {
+    return block::BlockDisk(farm_.GetNode(index)->GetDiskManager().ListStores().at(0));
+  }
+
+  SnapshotFarm& farm_;
+  cluster::MemoryConsensusState consensus_;
+  std::vector<NodeCopy> copies_;
+};
+
+TEST(SnapshotTest, MapFromBeforeADeletionDoesNotServeTheDeletedOne) {
+  ExpectRuleIsNeeded("snapshot_deletion_is_stored", [] {
+    SnapshotFarm farm;
+    farm.WriteAt(1, "/kept", 0, MakeData(1));
+    const fs::SnapshotId kept = farm.Create();
+    farm.WriteAt(1, "/file", 0, MakeData(2));
+    const fs::SnapshotId deleted = farm.Create();
+    for (const char* path : {"/kept", "/file"}) farm.Call(1, &PathClient::Unlink, path);
+    farm.RunFor(10s);
+    MapBackup backup(farm);
+    farm.Delete(deleted);
+    backup.Restore();
+    EXPECT_NE(farm.GetTable().FindById(deleted), nullptr);
+    const Result<fs::SnapshotInode> file = farm.Resolve(deleted, "/file");
+    if (GetErrno(file) == ENOENT) return false;
+    EXPECT_EQ(file.error().message, "the snapshot has been deleted");
+    const fs::SnapshotList list = farm.TryRequest(fs::ListSnapshotsRequest{}).value();
+    EXPECT_EQ(list.table.FindInPhase(SnapshotPhase::kReady), list.table.FindById(kept));
+    EXPECT_TRUE(farm.WaitUntil([&] { return farm.GetTable().FindById(deleted) == nullptr; }));
+    EXPECT_TRUE(farm.Read(kept, "/kept") == MakeData(1));
+    farm.WriteAt(1, "/file", 0, MakeData(3));
+    EXPECT_TRUE(farm.Read(farm.Create(), "/file") == MakeData(3));
+    farm.ExpectClean();
+    return true;
+  });
+}
+
 class SnapshotPhaseTest : public testing::TestWithParam<SnapshotPhase> {};
 
 TEST_P(SnapshotPhaseTest, CompletesAfterAPowerLoss) {
@@ -324,9 +430,17 @@ INSTANTIATE_TEST_SUITE_P(Phases, SnapshotPhaseTest,
 TEST(SnapshotTest, CleanerFindsAHistoryThatWasOnlyInALog) {
   ExpectRuleIsNeeded("snapshot_cleaner_waits_for_home_writes", [] {
     SnapshotFarm farm({.node_count = 5, .diskless_node_count = 2});
-    farm.WriteAt(4, "/file", 0, MakeData(1));
+    constexpr int kFileCount = 100;
+    farm.MakeFiles("", 0, kFileCount);
     const fs::SnapshotId id = farm.Create();
-    farm.WriteAt(4, "/file", 0, MakeData(2));
+    farm.StartChange(0, cluster::DeleteSnapshot{id});
+    // The last of these writes directly precedes the cleaning.
+    for (int i = 0;
+         farm.GetTable(4).FindById(id) != nullptr && farm.GetTable(4).FindById(id)->IsPreserved();
+         ++i) {
+      farm.WriteAt(4, fmt::format("/{}", i % kFileCount), 0, MakeData(2));
+      farm.RunFor(10ms);
+    }
     farm.Delete(id);
     return ListBlocksWithHistory(farm).empty();
   });

@@ -119,7 +119,16 @@ struct MapChangeEditor {
   }
 
   Result<> operator()(const SnapshotChange& change) const {
-    return ApplySnapshotChange(map, change);
+    if (std::holds_alternative<EndSnapshotPhase>(change) ||
+        std::holds_alternative<DeleteSnapshot>(change)) {
+      return ApplySnapshotChange(map, change);
+    }
+    // A delayed duplicate must not create a deleted snapshot again, or undo a later schedule.
+    uint64_t& last_sequence = map.incarnations.at(sender).snapshot_change_sequence;
+    if (sequence <= last_sequence) return {};
+    TRY(ApplySnapshotChange(map, change));
+    last_sequence = sequence;
+    return {};
   }
 
   Result<> operator()(const ReserveForRestart& change) const {

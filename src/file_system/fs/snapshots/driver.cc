@@ -33,8 +33,8 @@ class SnapshotDriver {
       co_await WaitUntilDriver();
       const SnapshotRecord* record = nullptr;
       // Writers wait during the first of these.
-      for (const SnapshotPhase phase : {SnapshotPhase::kStarting, SnapshotPhase::kDeleting,
-                                        SnapshotPhase::kSettling, SnapshotPhase::kPreparing}) {
+      for (const SnapshotPhase phase :
+           {SnapshotPhase::kStarting, SnapshotPhase::kSettling, SnapshotPhase::kPreparing}) {
         if (record == nullptr) record = map_.snapshots.FindInPhase(phase);
       }
       if (record == nullptr) {
@@ -45,6 +45,39 @@ class SnapshotDriver {
       if (!co_await RunBarrier(change.phase) || !co_await membership_.ChangeMap(change)) {
         co_await Sleep(kRetryInterval);
       }
+    }
+  }
+
+  // Separate from AdvancePhases, because it stalls while the deletion record is unavailable.
+  Task<> RecordDeletions() {
+    for (;;) {
+      co_await WaitUntilDriver();
+      const SnapshotRecord* record = map_.snapshots.FindInPhase(SnapshotPhase::kDeleting);
+      if (record == nullptr) {
+        co_await membership_.GetChangeCondition().Wait();
+        continue;
+      }
+      const cluster::EndSnapshotPhase change{record->id, record->phase};
+      if (const Result<> result = co_await StoreDeletions(session_); !result) {
+        Log(LogLevel::kError, "cannot record the deletion of a snapshot: {}",
+            DescribeError(result.error()));
+        co_await Sleep(kErrorRetryInterval);
+      } else if (!co_await RunBarrier(change.phase) || !co_await membership_.ChangeMap(change)) {
+        co_await Sleep(kRetryInterval);
+      }
+    }
+  }
+
+  // Repeats the deletions that a restore of the map has undone.
+  Task<> RepeatLostDeletions() {
+    co_await WaitUntilDriver();
+    const Result<const DeletionRecord*> deletions = co_await LoadDeletionRecord(session_);
+    if (!deletions) co_return;  // Each reader reports that.
+    for (const SnapshotRecord& record : std::vector(map_.snapshots.records)) {
+      if (record.phase == SnapshotPhase::kDeleting || !(*deletions)->IsDeleted(record)) continue;
+      Log(LogLevel::kWarning, "the cluster map is from before the deletion of snapshot {:?}",
+          record.name);
+      std::ignore = co_await membership_.ChangeMap(cluster::DeleteSnapshot{record.id});
     }
   }
 
@@ -78,7 +111,7 @@ class SnapshotDriver {
       for (const SnapshotOrigin origin : {SnapshotOrigin::kHourly, SnapshotOrigin::kDaily}) {
         const std::optional<cluster::SnapshotChange> change = PlanScheduledChange(origin);
         if (!change) continue;
-        if (const Result<> result = co_await membership_.ChangeMap(*change); !result) {
+        if (const Result<> result = co_await RequestSnapshotChange(session_, *change); !result) {
           Log(LogLevel::kWarning, "cannot take a scheduled snapshot: {}", result.error().message);
           co_await Sleep(kErrorRetryInterval);
         }
@@ -176,10 +209,17 @@ rpc::ResponseTask<SnapshotBarrierRequest> PassBarrier(Session& session,
   co_return rpc::EmptyResponse{};
 }
 
+Task<Result<>> RequestSnapshotChange(Session& session, cluster::SnapshotChange change) {
+  const Semaphore::Permit permit = co_await session.snapshot_request_mutex.Acquire();
+  co_return co_await session.membership.ChangeMap(std::move(change));
+}
+
 Task<> RunSnapshotDriver(Session& session) {
   SnapshotDriver driver(session);
   std::vector<Task<>> tasks;
   tasks.push_back(driver.AdvancePhases());
+  tasks.push_back(driver.RecordDeletions());
+  tasks.push_back(driver.RepeatLostDeletions());
   tasks.push_back(driver.CleanDeletedSnapshots());
   tasks.push_back(driver.FollowSchedule());
   co_await WhenAll(std::move(tasks));

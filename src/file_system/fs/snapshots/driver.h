@@ -17,6 +17,9 @@ struct SnapshotBarrierRequest {
 rpc::ResponseTask<SnapshotBarrierRequest> PassBarrier(Session& session,
                                                       SnapshotBarrierRequest request);
 
+// Sends one request at a time, because the controller takes one that was overtaken for a duplicate.
+Task<Result<>> RequestSnapshotChange(Session& session, cluster::SnapshotChange change);
+
 // Never returns.
 Task<> RunSnapshotDriver(Session& session);
 

@@ -22,7 +22,10 @@ bool IsInSnapshot(const Inode& inode) {
 
 Result<cluster::SnapshotRecord> FindReadySnapshot(const Session& session, SnapshotId id) {
   const cluster::SnapshotRecord* record = session.membership.GetMap().snapshots.FindById(id);
-  if (record != nullptr && record->phase == cluster::SnapshotPhase::kReady) return *record;
+  if (record != nullptr && record->phase == cluster::SnapshotPhase::kReady &&
+      !(session.deletion_record && session.deletion_record->IsDeleted(*record))) {
+    return *record;
+  }
   return MakeError(ErrorCode::kNotFound, "the snapshot has been deleted");
 }
 
@@ -30,6 +33,7 @@ Result<cluster::SnapshotRecord> FindReadySnapshot(const Session& session, Snapsh
 template <typename T>
 Task<Result<T>> VerifyRead(Session& session, std::vector<SnapshotId> ids, Task<Result<T>> task) {
   Result<T> result = co_await task;
+  std::ignore = CO_TRY(co_await LoadDeletionRecord(session));
   co_await session.membership.WaitForLease();
   for (const SnapshotId id : ids) CO_TRY(FindReadySnapshot(session, id));
   if (!result && result.error().code == ErrorCode::kNotFound) {

@@ -17,11 +17,15 @@ Task<> StartDriver(Session& session) {
 }
 
 Task<Result<SnapshotList>> HandleRequest(Session& session, ListSnapshotsRequest /*request*/) {
-  co_await session.membership.WaitForLease();
   const cluster::ClusterMap& map = session.membership.GetMap();
+  const DeletionRecord* deletions = nullptr;
+  if (!map.snapshots.records.empty()) deletions = CO_TRY(co_await LoadDeletionRecord(session));
+  co_await session.membership.WaitForLease();
   SnapshotList list{.table = map.snapshots,
                     .group_count = static_cast<uint32_t>(map.groups.size())};
-  for (const cluster::SnapshotRecord& record : map.snapshots.records) {
+  for (cluster::SnapshotRecord& record : list.table.records) {
+    if (deletions != nullptr && deletions->IsDeleted(record))
+      record.phase = SnapshotPhase::kDeleting;
     if (cluster::IsSnapshotDamaged(map, record)) list.damaged_ids.push_back(record.id);
   }
   list.incarnation = session.membership.GetIncarnation();
@@ -40,7 +44,7 @@ Task<Result<bool>> HandleRequest(Session& session, ChangeSnapshotsRequest reques
   // The first attempt may have created a snapshot that has been deleted since. A second one with
   // its id would have other contents.
   if (creation == nullptr || request.first_incarnation == membership.GetIncarnation()) {
-    CO_TRY(co_await membership.ChangeMap(request.change));
+    CO_TRY(co_await RequestSnapshotChange(session, request.change));
   } else if (table.FindById(creation->id) == nullptr) {
     co_return MakeError(
         ErrorCode::kConflict,
