@@ -44,6 +44,16 @@ bool IsLogBlock(const Block& block) {
   return block.IsPresent() && GetBlockIndex(block.range.first) >= kFirstCommitRecordIndex;
 }
 
+// A record must be written atomically with its other blocks and its attachments. The copy of a log
+// that moves has many records, without attachments.
+bool HasOnlyWholeRecords(const std::vector<Block>& blocks) {
+  const auto continues_record = [](const Block& previous, const Block& block) {
+    return previous.range.GetEnd() == block.range.first;
+  };
+  return std::ranges::all_of(blocks, IsLogBlock) &&
+         std::ranges::adjacent_find(blocks, continues_record) == blocks.end();
+}
+
 // A deletion needs a log record, and freeing that record needs a checkpoint. Each of these steps
 // has space that the earlier ones cannot take.
 double GetReserveShare(const Block& block) {
@@ -88,9 +98,10 @@ void LocalReplicas::HandleMapChange() {
 
 // A batch of home writes need not be atomic. Its tombstones free space, and a block that replaces
 // another needs space only until the store's next checkpoint, so its parts can fit one at a time.
+// So can many small records, because the store assumes that each new row splits an index node.
 Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest request) {
   if (request.is_file_data || request.blocks.size() < 2 ||
-      std::ranges::any_of(request.blocks, IsLogBlock)) {
+      (std::ranges::any_of(request.blocks, IsLogBlock) && !HasOnlyWholeRecords(request.blocks))) {
     co_return co_await WriteAtomically(writer, std::move(request));
   }
   const Result<> result = co_await WriteAtomically(writer, request);

@@ -277,6 +277,21 @@ TEST(FullSubstituteTest, CopyOfRecentWritesLeavesSpaceForTombstones) {
   EXPECT_LT(GetUtilization(cluster, substitute), cluster::kFullSubstituteUtilization);
 }
 
+TEST(FullDiskTest, AcceptsCopyOfLogWithManySmallRecords) {
+  constexpr uint64_t kRecordCount = 1600;
+  BlockScenario cluster(3);
+  cluster.disk_bytes = 64 * kMiB;
+  cluster.StartHealthy();
+  FillDisk(cluster, cluster.GetSecondIndex(), 1.002);
+  std::vector<Block> records;
+  records.reserve(kRecordCount);
+  for (uint64_t slot = 0; slot < kRecordCount; ++slot) {
+    records.push_back(cluster.MakeTextBlock(kFirstCommitRecordIndex + kRingOffset + (8 * slot),
+                                            std::string(300, 'x')));
+  }
+  EXPECT_TRUE(cluster.RunTask(0, RunWithTimeout(cluster.GetClient(0).Write(records), 5s)));
+}
+
 TEST(FullSubstituteTest, MergeRevivesNoDiscardedFileData) {
   constexpr uint64_t kBlockCount = 20;
   BlockScenario cluster(3);
