@@ -371,8 +371,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<>> Flush(HandleId id) override {
     return RunOnHandle<void>(id, [](Session& session, Handle& handle) {
-      return NeedsEarlyRelease(session) ? FlushAndReleaseFile(session, handle.file)
-                                        : session.write_back.Flush(*handle.file);
+      Task<Result<>> flush = NeedsEarlyRelease(session) ? FlushAndReleaseFile(session, handle.file)
+                                                        : session.write_back.Flush(*handle.file);
+      if (!NeedsSizeRefresh(session, *handle.file)) return flush;
+      return FlushAndRefreshSize(session, *handle.file, std::move(flush));
     });
   }
 

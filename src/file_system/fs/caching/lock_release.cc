@@ -34,6 +34,7 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
     co_await kernel_cache->PrepareRemovalByPeer(cached.number);
   }
   co_await RegisterWritersBeforeRelease(session, cached, release);
+  if ((release.dropped & lock::kWrite) != 0) cached.is_unshared = false;
   const bool had_stable_contents = HasStableContents(cached.inode, release.held);
   if ((release.dropped & lock::kWrite) != 0) {
     // A failed commit has failed the file's handles. A directory that stays inline is only slower.

@@ -15,11 +15,23 @@ constexpr Duration kDeadlockTimeout = 20ms;
 
 rpc::ResponseTask<RefreshInodeRequest> HandleRefresh(Session& session, rpc::CallHeader /*header*/,
                                                      RefreshInodeRequest request) {
-  if (session.kernel_cache != nullptr && session.open_pins.contains(request.inode)) {
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(request.inode);
+  if (!session.open_pins.contains(request.inode)) {
+    // Otherwise each close of a shared log would call every node that has ever opened it.
+    if (request.is_for_readers) session.locks.Release(request.inode, lock::kOpen);
+  } else if (session.kernel_cache != nullptr &&
+             (!request.is_for_readers ||
+              (file && file->handle_count > file->writable_handle_count))) {
     co_await RunWithTimeout(session.kernel_cache->RefreshInode(request.inode),
                             session.peer_refresh_count > 0 ? kDeadlockTimeout : kRefreshTimeout);
   }
   co_return rpc::EmptyResponse{};
+}
+
+Task<Result<>> RefreshSize(Session& session, InodeNumber inode) {
+  std::vector<PeerRefresh> refreshes = co_await ListOwnerRefreshes(session, inode);
+  for (PeerRefresh& refresh : refreshes) refresh.request.is_for_readers = true;
+  co_return co_await RefreshPeers(session, std::move(refreshes));
 }
 
 }  // namespace
@@ -51,6 +63,22 @@ Task<Result<>> RefreshPeers(Session& session, std::vector<PeerRefresh> refreshes
   ++session.peer_refresh_count;  // Only the end of `session` cancels this task.
   co_await WhenAll(std::move(calls));
   --session.peer_refresh_count;
+  co_return {};
+}
+
+bool NeedsSizeRefresh(const Session& session, const OpenFile& file) {
+  if (file.growth_count == file.refreshed_growth_count) return false;
+  const std::shared_ptr<CachedInode> cached = session.inodes.Find(file.inode);
+  return !cached || !cached->is_unshared;
+}
+
+Task<Result<>> FlushAndRefreshSize(Session& session, OpenFile& file, Task<Result<>> flush) {
+  const uint64_t growth_count = file.growth_count;
+  std::vector<Task<Result<>>> tasks;
+  tasks.push_back(std::move(flush));
+  tasks.push_back(RefreshSize(session, file.inode));
+  CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
+  file.refreshed_growth_count = std::max(file.refreshed_growth_count, growth_count);
   co_return {};
 }
 

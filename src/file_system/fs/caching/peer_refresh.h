@@ -1,4 +1,5 @@
-// A kernel checks the owner for fchmod(2) without a request. So a change of owner returns only
+// A kernel checks the owner for fchmod(2), and ends sendfile(2) and asynchronous reads at its size,
+// without a request. So a change of owner, and the close of a file that has grown, return only
 // after the other nodes that have the inode open have refreshed their kernel's copy. A node that
 // fails to do so in time catches up later.
 #pragma once
@@ -12,6 +13,7 @@ struct RefreshInodeRequest {
   static constexpr uint32_t kFeatureLevel = 3;
   using Response = rpc::EmptyResponse;
   InodeNumber inode = 0;
+  bool is_for_readers = false;  // A receiver without a read-only handle does nothing.
 };
 
 struct PeerRefresh {
@@ -26,5 +28,10 @@ Task<std::vector<PeerRefresh>> ListOwnerRefreshes(Session& session, InodeNumber 
 
 // Never fails. The caller pins no lock.
 Task<Result<>> RefreshPeers(Session& session, std::vector<PeerRefresh> refreshes);
+
+// Whether a peer's descriptor may have a size from before this node's writes to `file`.
+bool NeedsSizeRefresh(const Session& session, const OpenFile& file);
+// Runs `flush`, and meanwhile refreshes the size of those descriptors.
+Task<Result<>> FlushAndRefreshSize(Session& session, OpenFile& file, Task<Result<>> flush);
 
 }  // namespace wutong::fs

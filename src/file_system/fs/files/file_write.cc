@@ -138,6 +138,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     const std::vector<uint64_t> windows = ListWindowOffsets({offset, offset + data.size()});
     file.unreserved_windows.insert(windows.begin(), windows.end());
   }
+  if (offset + data.size() > file_size) ++file.growth_count;
   write_back.BufferWrite(*locked.cached, file, offset, std::move(data),
                          request.offset ? WriteKind::kPositioned : WriteKind::kAppend);
   reservation.reset();

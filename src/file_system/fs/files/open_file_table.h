@@ -116,6 +116,10 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   Version emptied_version{};     // The inode's, when this node last read or wrote it.
   Version peer_version{};        // The latest `data_version` seen that this node has not issued.
 
+  // Counts the writes that have raised the size, and those of them that peers' kernels have seen.
+  uint64_t growth_count = 0;
+  uint64_t refreshed_growth_count = 0;
+
   wal::Sequence last_sequence{};  // The last record that a flush must wait for.
   std::unique_ptr<PendingCreate> pending_create;
   std::optional<PendingChange> pending_truncation;  // By an open with O_TRUNC.

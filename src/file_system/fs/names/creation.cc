@@ -204,6 +204,7 @@ Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const 
 
   handle = CO_TRY(session.open_files.AddHandle(number, true));
   child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
+  child.cached->is_unshared = true;
   session.membership.GetScope().Spawn(session.PinOpenFile(number));
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(number);
   const auto add_handle = [id = *handle](Entry entry) { return OpenedFile{id, entry}; };
