@@ -93,6 +93,9 @@ class ProcessInspector {
   // The same, and reports the threads that sleep in a cached read of the file `serial_number`.
   virtual Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
                                                           uint64_t serial_number) = 0;
+  // Gives runnable threads a CPU for a moment, however low their priority is. It may have no
+  // effect.
+  virtual Task<> BoostThreads(std::vector<ThreadId> thread_ids) = 0;
   // The remaining methods require that the threads wait for a reply.
   virtual Task<SystemCall> ReadSystemCall(ThreadId thread_id) = 0;
   // Whether `name` is the last name of the path that the thread's rmdir(2) removes or its rename(2)

@@ -160,6 +160,7 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
                                                   uint64_t /*serial_number*/) override {
     return ReadThreadStates(std::move(thread_ids));
   }
+  Task<> BoostThreads(std::vector<ThreadId> /*thread_ids*/) override { co_return; }
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) override {
     co_return threads_[std::to_underlying(thread_id)].removed_name == name;

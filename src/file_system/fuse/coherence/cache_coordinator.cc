@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kSweepInterval = 100ms;
 static_assert(kSweepInterval + kMaxTimeoutRounding < kLeaseMargin);
+// A possible reader that has had no CPU for this long gets the node's priority.
+constexpr Duration kBoostDelay = 50ms;
 
 // The intervals between the checks of a condition that nothing signals.
 class PollIntervals {
@@ -372,14 +374,20 @@ Task<> CacheCoordinator::WaitForReaders(InodePointer record, std::vector<ThreadI
     });
     return readers.empty();
   };
+  const TimePoint boost_time = loop_.GetTime() + kBoostDelay;
   for (PollIntervals intervals; !remove_ended_reads();) {
+    std::vector<ThreadId> starved_ids;
     const std::vector<ThreadState> states =
         co_await processes_.ReadReaderStates(readers, record->GetAttributes().serial_number);
     for (size_t index = 0; index < readers.size(); ++index) {
       if (states[index].has_exited) record->RemoveReader(readers[index]);
       if (states[index].is_in_read) continue;
       CallTable::RecordThreadState(reads[readers[index]], states[index], loop_.GetTime());
+      if (!reads[readers[index]].IsApplied() && loop_.GetTime() > boost_time) {
+        starved_ids.push_back(readers[index]);
+      }
     }
+    if (!starved_ids.empty()) co_await processes_.BoostThreads(std::move(starved_ids));
     if (!remove_ended_reads()) co_await Sleep(intervals.TakeInterval());
   }
 }

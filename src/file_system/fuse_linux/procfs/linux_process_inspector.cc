@@ -9,6 +9,7 @@
 
 #include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/procfs/mapped_buffers.h"
+#include "fuse_linux/procfs/priority_inheritance.h"
 #include "fuse_linux/procfs/proc_parsers.h"
 #include "fuse_linux/procfs/proc_reader.h"
 #include "fuse_linux/procfs/process_files.h"
@@ -91,6 +92,11 @@ Task<std::vector<ThreadState>> LinuxProcessInspector::ReadReaderStates(
 Task<std::vector<ThreadState>> LinuxProcessInspector::ReadThreadStates(
     std::vector<ThreadId> thread_ids) {
   return ReadStates(workers_, std::move(thread_ids), ReadThreadStateOrExit);
+}
+
+Task<> LinuxProcessInspector::BoostThreads(std::vector<ThreadId> thread_ids) {
+  return workers_.RunWork(kProcesses,
+                          [thread_ids = std::move(thread_ids)] { fuse::BoostThreads(thread_ids); });
 }
 
 Task<std::set<FuseNodeId>> LinuxProcessInspector::ListWorkingDirectories() {

@@ -28,6 +28,7 @@ class LinuxProcessInspector final : public ProcessInspector {
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
   Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
                                                   uint64_t serial_number) override;
+  Task<> BoostThreads(std::vector<ThreadId> thread_ids) override;
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) override;
   Task<std::string> ReadRemovedPath(ThreadId thread_id) override;
