@@ -62,3 +62,20 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch
         config_path = cluster.get_config_path(3)
         config_path.write_text("has_disk = false\n" + config_path.read_text())
     check_refusal(f"the cluster has feature level {initial_level + 1}")
+
+
+@pytest.mark.skipif(not LAST_RELEASE.exists(), reason="scripts/build-releases.sh builds it")
+def test_absent_workstation_does_not_keep_feature_level(create_cluster, monkeypatch):
+    monkeypatch.setattr(local_cluster, "WUTONG", LAST_RELEASE)
+    cluster = create_cluster(4, settings={"3:has_disk": False, "backfill_delay_seconds": 5})
+    initial_level = cluster.get_status()["feature_level"]
+    files = publish_files(cluster.mounts[3], "frame", (0, 5000, 300_000))
+    cluster.stop_node(3)
+    for index in range(3):
+        cluster.stop_node(index)
+        subprocess.run([WUTONG, "local", "start", cluster.directory, str(index)], check=True,
+                       timeout=180)
+    wait_until(lambda: cluster.get_status()["feature_level"] == initial_level + 1)
+    monkeypatch.setattr(local_cluster, "WUTONG", WUTONG)
+    cluster.start_node(3)
+    verify_files(cluster.mounts[3], files)

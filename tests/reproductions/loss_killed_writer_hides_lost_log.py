@@ -26,7 +26,7 @@ from operator_machines import (
     run_in_parallel,
     run_scenario,
 )
-from upgrade_support import accept_loss, list_inode_replicas
+from loss_support import accept_loss, list_inode_replicas
 
 HALF_CONTENTS = b"x" * 20_000
 

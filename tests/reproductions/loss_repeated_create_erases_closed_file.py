@@ -28,7 +28,7 @@ from operator_machines import (
     run_in_parallel,
     run_scenario,
 )
-from upgrade_support import accept_loss, list_inode_replicas
+from loss_support import accept_loss, list_inode_replicas
 
 FILE_COUNT = 200
 FILE_SIZE = 20_000

@@ -46,13 +46,7 @@ def run_script(name):
         return Outcome(process.returncode, output.read())
 
 
-def lacks_previous_program(name):
-    return name in LISTS["needs_previous_program"] and "PREVIOUS_WUTONG" not in os.environ
-
-
 def can_run_script(name):
-    if lacks_previous_program(name):
-        return False
     return name not in LISTS["needs_old_program"] or OLD_PROGRAM.exists()
 
 
@@ -74,8 +68,6 @@ def test_quicker_tests_exist():
 
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_promise_is_kept(name):
-    if lacks_previous_program(name):
-        pytest.skip("PREVIOUS_WUTONG must name a build of release 0.2.0")
     if not can_run_script(name):
         pytest.skip(f"needs release 0.1.0 at {OLD_PROGRAM}; run scripts/build-releases.sh")
     outcome = run_script(name)

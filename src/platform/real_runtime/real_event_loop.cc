@@ -132,13 +132,15 @@ void RealEventLoop::ScheduleFlush(BatchedOutput& output) {
 asio::io_context& RealEventLoop::GetIoContext() { return reactor_->context; }
 
 void RealEventLoop::RunUntil(const std::function<bool()>& is_done) {
+  const std::thread::id previous_thread_id =
+      std::exchange(running_thread_id_, std::this_thread::get_id());
   TimePoint poll_deadline;
   sampled_cpu_time_ = ReadClock(CLOCK_THREAD_CPUTIME_ID);
   while (true) {
     RunReadyTasks();
     FlushOutputs();
     MeasureTurn();
-    if (is_done()) return;
+    if (is_done()) break;
     if (!HasReadyTasks()) {
       WaitForEvents();
     } else if (GetTime() >= poll_deadline) {
@@ -148,6 +150,7 @@ void RealEventLoop::RunUntil(const std::function<bool()>& is_done) {
     }
     poll_deadline = GetTime() + kMaxInputDelay;
   }
+  running_thread_id_ = previous_thread_id;
 }
 
 void RealEventLoop::MeasureTurn() {

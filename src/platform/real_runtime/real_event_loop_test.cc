@@ -22,6 +22,20 @@ TEST(RealEventLoopTest, EarlierTimerReplacesArmedTimer) {
   EXPECT_FALSE(scope.IsEmpty());
 }
 
+void ScheduleOnAnotherThread() {
+  RealEventLoop loop;
+  Waiter waiter;
+  loop.RunTask(RunBlocking([&] {
+    loop.Schedule(waiter);
+    return 0;
+  }));
+}
+
+TEST(RealEventLoopDeathTest, AbortsIfAnotherThreadSchedulesATask) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_DEATH(ScheduleOnAnotherThread(), "running_thread_id_");
+}
+
 TEST(RealEventLoopTest, RunsPostedFunctionsOnItsThreadUntilStopped) {
   RealEventLoop loop;
   const auto loop_thread = std::this_thread::get_id();

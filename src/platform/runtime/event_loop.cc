@@ -1,5 +1,7 @@
 #include "runtime/event_loop.h"
 
+#include "base/log.h"
+
 namespace wutong {
 namespace {
 
@@ -15,7 +17,13 @@ TimePoint EventLoop::ComputeDeadline(Duration timeout) const {
   return timeout > TimePoint::max() - now ? TimePoint::max() : now + timeout;
 }
 
+void EventLoop::CheckThread() const {
+  CHECK(running_thread_id_ == std::thread::id() ||
+        running_thread_id_ == std::this_thread::get_id());
+}
+
 void EventLoop::Schedule(Waiter& waiter) {
+  CheckThread();
   waiter.IntrusiveListHook::unlink();
   waiter.set_base_hook::unlink();
   const bool was_empty = run_queue_.empty();
@@ -24,12 +32,14 @@ void EventLoop::Schedule(Waiter& waiter) {
 }
 
 void EventLoop::ScheduleWithLowPriority(Waiter& waiter) {
+  CheckThread();
   const bool was_idle = !HasReadyTasks();
   low_priority_queue_.push_back(waiter);
   if (was_idle) OnWorkAdded();
 }
 
 void EventLoop::ScheduleAt(Waiter& waiter, TimePoint deadline) {
+  CheckThread();
   if (deadline == TimePoint::max()) return;
   waiter.deadline = deadline;
   const auto position = timers_.insert(waiter);

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <thread>
 
 #include "base/metrics.h"
 
@@ -85,7 +86,12 @@ class EventLoop {
   // Called between two tasks of one RunReadyTasks call.
   virtual void OnTaskSwitch() {}
 
+  // While a subclass has set this, no other thread may schedule a task.
+  std::thread::id running_thread_id_;
+
  private:
+  void CheckThread() const;
+
   IntrusiveList<Waiter> run_queue_;
   IntrusiveList<Waiter> low_priority_queue_;
   TimePoint low_priority_deadline_;  // From then on, its first task runs even if others are ready.

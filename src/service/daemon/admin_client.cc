@@ -44,11 +44,10 @@ Result<monitor::Json> CallNode(const host::Path& runtime_directory, std::string_
       Error{response.value("code", ErrorCode::kIo), response.value("error", "")});
 }
 
-// JSON holds only UTF-8. A node of release 0.2.0 reads "mount_point".
+// JSON holds only UTF-8.
 Result<> RequestMount(const host::Path& runtime_directory, const host::Path& mount_point) {
   TRY(CallNode(runtime_directory, "mount",
-               {{"mount_point", mount_point.string()},
-                {"escaped_mount_point", absl::CEscape(mount_point.string())}}));
+               {{"escaped_mount_point", absl::CEscape(mount_point.string())}}));
   return {};
 }
 

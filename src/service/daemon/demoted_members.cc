@@ -89,9 +89,8 @@ Task<bool> HasStaleVoterRecord(node::Node& node) {
     if (record.is_controller && record.incarnation != 0) addresses.push_back(record.address);
   }
   auto reports = co_await cluster::CollectVoterReports(node.GetRpcEndpoint(), addresses);
-  // Release 0.2.0 reports no members.
   std::erase_if(reports, [](const cluster::VoterReport& report) {
-    return report.state != cluster::VoterState::kVoting || report.member_names.empty();
+    return report.state != cluster::VoterState::kVoting;
   });
   const auto is_demoted = [&](const std::string& member_name) {
     return FindDemotedNode(node, member_name).has_value();

@@ -4,7 +4,6 @@
 #include "fs/files/peer_flush.h"
 #include "sim/fault_test_fixture.h"
 #include "sim/restart_steps.h"
-#include "sim/scoped_old_feature_level.h"
 
 namespace wutong::sim {
 namespace {
@@ -216,23 +215,6 @@ TEST(HomeWriteTest, BatchOfSmallBlocksMayExceedAJournalRecord) {
     ASSERT_EQ(farm.RunTask(0, components.block_client->Read({first_block + index}))->data.GetView(),
               data);
   }
-}
-
-class MixedReleaseFlushTest : ScopedOldFeatureLevel, public DurabilityPointTest {};
-
-TEST_F(MixedReleaseFlushTest, PeerSyncFlushesFileOfUpgradedWriter) {
-  const ScopedRuleRemoval no_copy("substitute_copies_recent_writes");
-  rpc::SupportedVersions::feature_levels.max = fs::FlushFileRequest::kFeatureLevel;
-  farm_.KillAndRecover(kWriter, kPeer);
-  farm_.StartNode(kWriter);
-  ASSERT_TRUE(farm_.WaitUntilHealthy());
-  WriteOpenFile("/file", GenerateBytes(1, kMiB));
-  farm_.RunFor(10s);
-  KillReplica(ReadInode("/file").first_page.extents.at(0).block);
-  ASSERT_LT(farm_.GetLatestMap().feature_level, fs::FlushFileRequest::kFeatureLevel);
-
-  EXPECT_EQ(SyncPath("/file", kPeer), 0);
-  EXPECT_EQ(CountCopies(ReadInode("/file").first_page.extents.at(0).block), 2);
 }
 
 enum class LostBlock : uint8_t { kData, kMapPage, kInode, kInlineEntry, kBucket };

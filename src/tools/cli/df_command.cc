@@ -45,8 +45,7 @@ monitor::Json SummarizeSpace(const monitor::Json& status) {
   }
   std::ranges::sort(disks, std::greater(), GetUtilization);
   monitor::Json files = MakeUsage(status.at("capacity_bytes"), status.at("used_bytes"));
-  // A node that has not been restarted since the upgrade from 0.2.0 does not report it.
-  if (status.contains("available_bytes")) files["available_bytes"] = status.at("available_bytes");
+  files["available_bytes"] = status.at("available_bytes");
   return {{"replica_count", status.at("replica_count")},
           {"files", std::move(files)},
           {"raw", MakeUsage(capacity_bytes,

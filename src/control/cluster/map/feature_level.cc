@@ -3,6 +3,9 @@
 namespace wutong::cluster {
 namespace {
 
+// That of release 0.2.1. Stored data of lower levels opens, but their programs do not join.
+constexpr uint32_t kMinProgramFeatureLevel = 2;
+
 // Returns the lowest level among `level` and the nodes whose disks a degraded group may need.
 uint32_t LimitLevelByRequiredDisks(const ClusterMap& map, uint32_t level) {
   const auto require_disk = [&](DiskId disk) {
@@ -23,6 +26,12 @@ uint32_t LimitLevelByRequiredDisks(const ClusterMap& map, uint32_t level) {
 }  // namespace
 
 Result<> CheckFeatureLevel(const ClusterMap& map, rpc::VersionRange levels) {
+  if (levels.max < std::min(kMinProgramFeatureLevel, rpc::SupportedVersions::feature_levels.max)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this program supports feature levels up to {}, and the controller requires "
+                     "{}; install the release that the controllers run",
+                     levels.max, kMinProgramFeatureLevel);
+  }
   if (map.nodes.empty() || levels.Contains(map.feature_level)) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "the cluster has feature level {}, and this program supports {} to {}; install "

@@ -52,6 +52,11 @@ TEST_F(AbsentNodeLevelTest, IgnoresAndThenRefusesTheNode) {
   EXPECT_FALSE(CheckFeatureLevel(map_, {.max = kOldLevel, .min = 0}));
 }
 
+TEST_F(AbsentNodeLevelTest, AdmitsOnlyLaterProgramsAtTheOldLevel) {
+  EXPECT_FALSE(CheckFeatureLevel(map_, {.max = kOldLevel, .min = 0}));
+  EXPECT_TRUE(CheckFeatureLevel(map_, {.max = kOldLevel + 1, .min = 0}));
+}
+
 TEST_F(AbsentNodeLevelTest, CountsRecentlyFencedNode) {
   ++map_.nodes[2].fence_tick;
   EXPECT_EQ(RaiseLevel(), kOldLevel);

@@ -56,8 +56,6 @@ Task<Result<>> TryFlushOnPeers(Session& session, InodeNumber inode) {
   const auto& records = session.membership.GetMap().nodes;
   for (const NodeId node : nodes) {
     if (node == session.membership.GetNodeId() || !records.contains(node)) continue;
-    // The method stores nothing, so it needs only the receiver's support, and not the map's level.
-    if (records.at(node).max_feature_level < FlushFileRequest::kFeatureLevel) continue;
     calls.push_back(session.membership.Call(node, FlushFileRequest{inode}));
   }
   const auto responses = CO_TRY(co_await WhenAllSucceed(std::move(calls)));

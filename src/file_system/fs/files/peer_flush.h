@@ -8,7 +8,6 @@ namespace wutong::fs {
 
 struct FlushFileRequest {
   static constexpr rpc::MethodId kMethod = 86;
-  static constexpr uint32_t kFeatureLevel = 2;
   struct Response {
     bool has_failed = false;
   };
