@@ -46,11 +46,26 @@ def get_data_health(status):
     return status.get("data_health", status["health"])
 
 
-def wait_until(predicate, timeout=60, interval=0.05):
+def poll_until(predicate, timeout, interval=0.2):
+    """Returns whether `predicate` became true within `timeout` seconds."""
     deadline = time.monotonic() + timeout
     while not predicate():
-        assert time.monotonic() < deadline, f"condition is still false after {timeout} s"
+        if time.monotonic() >= deadline:
+            return False
         time.sleep(interval)
+    return True
+
+
+def wait_until(predicate, timeout=60, interval=0.05):
+    assert poll_until(predicate, timeout, interval), f"condition is still false after {timeout} s"
+
+
+def list_descendants(pid):
+    children = []
+    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+        with contextlib.suppress(OSError):
+            children += map(int, path.read_text().split())
+    return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
 def is_process_running(pid):
@@ -104,7 +119,7 @@ class LocalCluster:
         return host, int(port)
 
     def read_log(self, index):
-        return (self.get_node_directory(index) / "log").read_text()
+        return (self.get_node_directory(index) / "log").read_text(errors="replace")
 
     def launch_nodes(self, *indexes):
         """Starts the nodes without waiting until their mounts answer."""
@@ -181,11 +196,14 @@ class LocalCluster:
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not any(map(is_process_running, pids)))
 
+    def signal_node(self, index, signal_number):
+        os.kill(self.get_pid(index), signal_number)
+
     def pause_node(self, index):
-        os.kill(self.get_pid(index), signal.SIGSTOP)
+        self.signal_node(index, signal.SIGSTOP)
 
     def resume_node(self, index):
-        os.kill(self.get_pid(index), signal.SIGCONT)
+        self.signal_node(index, signal.SIGCONT)
 
     @contextlib.contextmanager
     def keep_nodes_paused(self, *indexes):

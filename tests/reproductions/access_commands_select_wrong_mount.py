@@ -13,7 +13,7 @@ import json
 import os
 
 import search_path  # noqa: F401
-from access_support import IS_CONTROL, SetupError, run_case, run_command, wait_until
+from access_support import IS_CONTROL, SetupError, run_case, run_command, poll_until
 
 
 def check_selection(workspace):
@@ -33,7 +33,7 @@ def check_selection(workspace):
             cluster.mounts[0] / "frame.exr",
             check=False,
         )
-        if not wait_until(lambda: has_interrupted_file(cluster), 10):
+        if not poll_until(lambda: has_interrupted_file(cluster), 10):
             raise SetupError("frame.exr is not listed as interrupted after 10 s")
     argument = scratch.mounts[0] if IS_CONTROL else os.path.relpath(scratch.mounts[0], mount)
     scratch.run_wutong("interrupted", "--clear", argument, cwd=mount, check=False)

@@ -9,7 +9,7 @@ Control: no move and no bind mount.
 """
 
 import search_path  # noqa: F401
-from access_support import IS_CONTROL, SetupError, run_case, run_command, wait_until
+from access_support import IS_CONTROL, SetupError, run_case, run_command, poll_until
 
 USER_ID = 1001
 
@@ -35,7 +35,7 @@ def check_queries(workspace):
         check=False,
         uid=USER_ID,
     )
-    if not wait_until(lambda: "frame" in list_interrupted_files(), 10):
+    if not poll_until(lambda: "frame" in list_interrupted_files(), 10):
         raise SetupError("public/frame is not listed as interrupted after 10 s")
     if not IS_CONTROL:
         (mount / "public/frame").rename(mount / "private/unannounced-sequel/frame")

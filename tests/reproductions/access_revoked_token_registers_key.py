@@ -14,7 +14,7 @@ import time
 import tomllib
 
 import search_path  # noqa: F401
-from access_support import IS_CONTROL, SetupError, run_case, run_in_child, wait_until
+from access_support import IS_CONTROL, SetupError, run_case, run_in_child, poll_until
 
 REMOVED_INDEX, PAUSED_INDEX = 3, 4
 
@@ -56,7 +56,7 @@ def check_revocation(workspace):
     token = run_on_node(REMOVED_INDEX, "token").stdout.strip()
     os.kill(cluster.get_pid(PAUSED_INDEX), signal.SIGSTOP)
     time.sleep(6)
-    if not wait_until(
+    if not poll_until(
         lambda: (
             run_on_node(0, "node", "remove", f"node{REMOVED_INDEX}", check=False).returncode == 0
         ),

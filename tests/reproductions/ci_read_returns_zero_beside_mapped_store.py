@@ -17,7 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import search_path  # noqa: F401
-from harness import start_wutong
+from harness import use_cluster
 
 DURATION_SECONDS = 150
 IS_CONTROL = "--control" in sys.argv
@@ -65,7 +65,7 @@ def race_on_file(paths: list[Path]) -> list[int]:
     return zero_offsets
 
 
-with start_wutong(3, "--set", "disk_prewrite_size=0") as cluster:
+with use_cluster() as cluster:
     end_time, file_count, result = time.monotonic() + DURATION_SECONDS, 0, ""
     while time.monotonic() < end_time and not result:
         file_count += 1

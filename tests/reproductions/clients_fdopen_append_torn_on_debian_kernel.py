@@ -50,7 +50,7 @@ def check_appends(cluster):
 
 
 if "--guest" in sys.argv:
-    run_case(check_appends, options=("--set", "uses_busy_polling=false"))
+    run_case(check_appends, settings={"uses_busy_polling": False})
 # timeout(1) signals the whole process group, and so QEMU too.
 result = subprocess.run(
     [

@@ -44,7 +44,7 @@ def check_mapped_store(cluster):
 
 
 if "--guest" in sys.argv:
-    run_case(check_mapped_store, options=("--set", "uses_busy_polling=false"))
+    run_case(check_mapped_store, settings={"uses_busy_polling": False})
 # timeout(1) signals the whole process group, and so QEMU too.
 result = subprocess.run(
     [

@@ -16,7 +16,7 @@ from storage_support import (
     KIB,
     MIB,
     PAGE_SIZE,
-    call_with_timeout,
+    call_in_new_thread,
     find_offsets,
     get_file_info,
     list_read_failures,
@@ -44,7 +44,7 @@ def run_reads(environment):
     cluster.start()
     time.sleep(6)
     cluster.stop_node(partner)
-    call_with_timeout(30, (cluster.mounts[0] / "frame0").stat)
+    call_in_new_thread(30, (cluster.mounts[0] / "frame0").stat)
     time.sleep(6)
     (offset,) = find_offsets(disk.path, make_contents("frame0", 64))
     disk.send_command("bad", offset, PAGE_SIZE, 800 if environment.is_control else 2000)
@@ -58,7 +58,7 @@ def run_reads(environment):
     os.close(descriptor)
     print_step("first read:", first_read.result(40))
     time.sleep(30)
-    failures = call_with_timeout(40, list_read_failures, cluster.mounts[1], sizes)
+    failures = call_in_new_thread(40, list_read_failures, cluster.mounts[1], sizes)
     print_step(
         "failed device reads and bad pages:", disk.send_command("count"), cluster.describe_status()
     )

@@ -17,7 +17,7 @@ from operator_machines import (
     create_cluster,
     find_read_failure,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -38,7 +38,7 @@ def replace_controller(root_directory: Path) -> str:
     successor.try_command("node", "wait", "--timeout", 45)
     status = successor.describe_status()
     machines[1].kill_node()
-    wait_until(lambda: "NO_CONTROLLER" in successor.describe_status(), 8)
+    poll_until(lambda: "NO_CONTROLLER" in successor.describe_status(), 8)
     if failure := find_read_failure(machines[3], files, 20):
         raise PromiseBroken(
             f"expected all files with one of three controllers down, got {failure}; "

@@ -23,7 +23,7 @@ from operator_machines import (
     find_read_failure,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -42,7 +42,7 @@ def interrupt_takeover(root_directory: Path) -> str:
     successor.start_node()
     # The PID namespace has only this cluster's processes, and only node0 runs a member.
     etcd_process_id = int(subprocess.check_output(["pgrep", "--exact", "etcd"]))
-    assert wait_until(
+    assert poll_until(
         lambda: any("restoring a node's map" in machine.read_log() for machine in machines),
         timeout=40,
         interval=0.005,
@@ -55,7 +55,7 @@ def interrupt_takeover(root_directory: Path) -> str:
         successor.kill_node()
         time.sleep(1)
         successor.start_node()
-    assert wait_until(lambda: late_node.read_log().count("joined as node") == 2, 60)
+    assert poll_until(lambda: late_node.read_log().count("joined as node") == 2, 60)
     run_in_parallel(Machine.wait_for_health, machines)
     files |= write_files(machines, "after", 8, 20 * KIB)
 

@@ -27,7 +27,7 @@ from operator_machines import (
     find_read_failure,
     generate_content,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 from storage_support import DATA_OFFSET, FaultyDisk, overwrite_pages
@@ -57,12 +57,12 @@ def remove_and_return_disk(root_directory: Path) -> str:
         root_directory, 4, "scrub_rate=0", "backfill_delay_seconds=10", disk_size="256M"
     )
     observer, machine = machines[0], machines[3]
-    assert wait_until(lambda: observer.get_status()["moving_group_count"] == 0, 60)
+    assert poll_until(lambda: observer.get_status()["moving_group_count"] == 0, 60)
     files = write_files(machines[2:], "shot", 80, 600 * KIB)
     time.sleep(7)
     corrupt_files(machines[2], files)
     disk.send_command("fail", *[10**6] * 3)
-    assert wait_until(lambda: "DISK_DAMAGED" in observer.describe_status(), 60)
+    assert poll_until(lambda: "DISK_DAMAGED" in observer.describe_status(), 60)
     observer.wait_for_copies()
     status = observer.describe_status()
 
@@ -75,7 +75,7 @@ def remove_and_return_disk(root_directory: Path) -> str:
     else:
         machine.stop_node()
         machine.start_node()
-    wait_until(lambda: "DISK_DAMAGED" not in observer.describe_status(), 40)
+    poll_until(lambda: "DISK_DAMAGED" not in observer.describe_status(), 40)
     expected = "expected a refusal, or every file after the return of the intact disk"
     if failure := find_read_failure(observer, files):
         raise PromiseBroken(f"{expected}, got {failure}; {is_removed=} at {status}")

@@ -65,4 +65,4 @@ def check_append(cluster):
     )
 
 
-run_case(check_append, 3, "--disk-size", "128M")
+run_case(check_append, 3, disk_size="128M")

@@ -13,7 +13,7 @@ import time
 
 import search_path  # noqa: F401
 import asynchronous_io as aio
-from data_support import IS_CONTROL, run_case
+from data_support import IS_CONTROL, run_case, run_query
 
 FILE_SIZE = 65536
 
@@ -50,7 +50,7 @@ def check_rerun(cluster):
     time.sleep(3)
     print(
         "aborted requests:",
-        cluster.run_query("stats", cluster.mounts[3]).get("fuse_aborted_requests_total"),
+        run_query("stats", cluster.mounts[3]).get("fuse_aborted_requests_total"),
     )
     rerun_count = (cluster.mounts[1] / "frame").read_bytes().count(b"2")
     return (

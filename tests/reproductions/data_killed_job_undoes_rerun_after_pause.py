@@ -82,4 +82,4 @@ def check_reruns(cluster):
     )
 
 
-run_case(check_reruns, NODE_COUNT, "--set", "memory_budget=128M", timeout=170)
+run_case(check_reruns, NODE_COUNT, settings={"memory_budget": "128M"}, timeout=170)

@@ -55,7 +55,7 @@ def check_overwrites(cluster):
 
 
 if "--guest" in sys.argv:
-    run_case(check_overwrites, 3, "--set", "uses_busy_polling=false")
+    run_case(check_overwrites, 3, settings={"uses_busy_polling": False})
 # timeout(1) signals the whole process group, and so QEMU too.
 result = subprocess.run(
     [

@@ -46,4 +46,4 @@ def check_close(cluster):
     )
 
 
-run_case(check_close, 3, "--disk-size", "128M", is_timeout_a_bug=True)
+run_case(check_close, 3, disk_size="128M", is_timeout_a_bug=True)

@@ -44,4 +44,4 @@ def check_space(cluster):
     )
 
 
-run_case(check_space, 3, "--disk-size", "400M")
+run_case(check_space, 3, disk_size="400M")

@@ -12,7 +12,7 @@ import signal
 import time
 
 import search_path  # noqa: F401
-from data_support import IS_CONTROL, MIB, run_case
+from data_support import IS_CONTROL, MIB, run_case, run_query
 
 NODE_COUNT, WRITER_INDEX = 5, 4
 
@@ -29,7 +29,7 @@ def serve_writer_calls(connection, path):
 
 
 def list_complete_replicas(cluster, path):
-    [group] = cluster.run_query("info", path)["data_groups"]
+    [group] = run_query("info", path)["data_groups"]
     return {
         int(replica["node"].removeprefix("node"))
         for replica in group["replicas"]
@@ -59,7 +59,7 @@ def check_redundancy(cluster):
         os.fsync(os.open(peer_mount / path.name, os.O_RDONLY))
     replica_count = len(list_complete_replicas(cluster, path))
     rewritten_bytes = sum(
-        cluster.run_query("stats", mount).get("fs_rewritten_bytes_total", 0)
+        run_query("stats", mount).get("fs_rewritten_bytes_total", 0)
         for mount in (path.parent, peer_mount)
     )
     return replica_count < 2 and rewritten_bytes == 0, (

@@ -12,7 +12,7 @@ import search_path  # noqa: F401
 from storage_support import (
     DISKLESS_CONTROLLERS,
     KIB,
-    call_with_timeout,
+    call_in_new_thread,
     print_step,
     run_scenario,
     run_wutong,
@@ -28,7 +28,7 @@ def run_outage(environment):
     for index in STORAGE_NODES:
         cluster.stop_node(index)
         cluster.start(f"{index}:failure_domain=rack1")
-    call_with_timeout(30, write_files, cluster.mounts[0], "before", 16, 100 * KIB)
+    call_in_new_thread(30, write_files, cluster.mounts[0], "before", 16, 100 * KIB)
     print_step(cluster.describe_status())
 
     cluster.stop_node(STORAGE_NODES[1])
@@ -36,7 +36,7 @@ def run_outage(environment):
     cluster.launch_nodes(STORAGE_NODES[1])
     time.sleep(10)
     try:
-        call_with_timeout(40, write_files, cluster.mounts[0], "after", 16, 100 * KIB)
+        call_in_new_thread(40, write_files, cluster.mounts[0], "after", 16, 100 * KIB)
     except TimeoutError as error:
         print_step(run_wutong("status", "--config", cluster.get_config_path(0), check=False).stdout)
         return False, "16 written files", str(error)

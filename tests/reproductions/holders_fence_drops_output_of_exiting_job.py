@@ -15,7 +15,7 @@ import time
 import search_path  # noqa: F401
 from studio_support import IS_CONTROL, run_case, run_program
 
-from harness import WUTONG
+from local_cluster import WUTONG
 
 NODE_INDEX = 2
 PAUSE_SECONDS = 5

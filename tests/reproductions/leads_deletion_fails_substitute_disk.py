@@ -21,7 +21,7 @@ import search_path  # noqa: F401
 from storage_support import (
     DISKLESS_CONTROLLERS,
     MIB,
-    poll_condition,
+    poll_until,
     print_step,
     run_scenario,
     write_files,
@@ -78,8 +78,8 @@ def delete_frames(environment):
         cluster.erase_nodes(LOST_INDEX)
     removal = subprocess.Popen([WUTONG, "rm", "-r", cluster.mounts[0] / "night"])
     environment.callback(removal.kill)
-    poll_condition(lambda: list_failed_disks(cluster) or removal.poll() is not None, 60)
-    poll_condition(lambda: list_failed_disks(cluster), 8)
+    poll_until(lambda: list_failed_disks(cluster) or removal.poll() is not None, 60)
+    poll_until(lambda: list_failed_disks(cluster), 8)
     print_step(cluster.describe_status())
     if list_failed_disks(cluster):
         cluster.kill_nodes(SMALL_INDEX)

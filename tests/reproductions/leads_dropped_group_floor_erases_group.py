@@ -19,7 +19,7 @@ from storage_support import (
     DISKLESS_CONTROLLERS,
     KIB,
     MIB,
-    call_with_timeout,
+    call_in_new_thread,
     list_read_failures,
     print_step,
     run_scenario,
@@ -125,7 +125,7 @@ def reduce_replica_count(environment):
         "resync_pruned_blocks_total:",
         [cluster.get_metrics(index).get("resync_pruned_blocks_total", 0) for index in (3, 4, 5)],
     )
-    failures = call_with_timeout(60, list_read_failures, cluster.mounts[2], sizes)
+    failures = call_in_new_thread(60, list_read_failures, cluster.mounts[2], sizes)
     return (
         not failures,
         f"{len(sizes)} intact files",

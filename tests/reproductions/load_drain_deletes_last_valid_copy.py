@@ -15,7 +15,7 @@ from storage_support import (
     DISKLESS_CONTROLLERS,
     KIB,
     PAGE_SIZE,
-    call_with_timeout,
+    call_in_new_thread,
     list_read_failures,
     make_contents,
     overwrite_pages,
@@ -52,7 +52,7 @@ def run_drain(environment):
     time.sleep(5)
     wait_until(cluster.is_settled)
     print_step(cluster.describe_status())
-    failures = call_with_timeout(60, list_read_failures, cluster.mounts[1], sizes)
+    failures = call_in_new_thread(60, list_read_failures, cluster.mounts[1], sizes)
     return (
         not failures,
         f"{len(sizes)} intact files",

@@ -13,7 +13,7 @@ from storage_support import (
     DISKLESS_CONTROLLERS,
     KIB,
     MIB,
-    poll_condition,
+    poll_until,
     print_step,
     run_scenario,
     wait_until,
@@ -52,7 +52,7 @@ def run_flapping_disk(environment):
     else:
         disk.send_command("delay", 0, 7_000_000, 0)
     wait_until(lambda: cluster.get_status()["health"] == "degraded")
-    is_healthy = poll_condition(lambda: cluster.get_status()["health"] == "ok", TIMEOUT)
+    is_healthy = poll_until(lambda: cluster.get_status()["health"] == "ok", TIMEOUT)
     print_step(cluster.describe_status())
     return (
         is_healthy,

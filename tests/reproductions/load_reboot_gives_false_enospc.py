@@ -15,7 +15,7 @@ import search_path  # noqa: F401
 from storage_support import (
     DISKLESS_CONTROLLERS,
     MIB,
-    call_with_timeout,
+    call_in_new_thread,
     print_step,
     run_scenario,
     wait_until,
@@ -48,10 +48,10 @@ def run_reboot(environment):
     errors = []
     for index in range(20):
         try:
-            call_with_timeout(30, (mount / f"new{index}").write_bytes, b"frame")
+            call_in_new_thread(30, (mount / f"new{index}").write_bytes, b"frame")
         except OSError as error:
             errors.append(errno.errorcode.get(error.errno, repr(error)))
-    usage = call_with_timeout(30, os.statvfs, mount)
+    usage = call_in_new_thread(30, os.statvfs, mount)
     print_step(cluster.describe_status(), f"df: {100 * usage.f_bavail // usage.f_blocks}% free")
     return not errors, "20 new files of 5 bytes", f"{len(errors)} failures {sorted(set(errors))}"
 

@@ -11,7 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import search_path  # noqa: F401
-from storage_support import MIB, call_with_timeout, print_step, run_scenario, wait_until
+from storage_support import MIB, call_in_new_thread, print_step, run_scenario, wait_until
 
 LARGE_DISK_COUNT = 4
 SMALL_DISK_SIZES = ["180M", "190M", "200M", "210M", "220M"]
@@ -42,7 +42,7 @@ def run_repair(environment):
     while not failure and time.monotonic() < deadline:
         try:
             path = cluster.mounts[0] / f"new{time.monotonic_ns()}"
-            call_with_timeout(70, path.write_bytes, b"frame")
+            call_in_new_thread(70, path.write_bytes, b"frame")
         except OSError as error:
             failure = errno.errorcode.get(error.errno, repr(error))
         time.sleep(0.05)

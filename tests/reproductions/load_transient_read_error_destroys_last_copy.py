@@ -18,7 +18,7 @@ from storage_support import (
     DISKLESS_CONTROLLERS,
     MIB,
     PAGE_SIZE,
-    call_with_timeout,
+    call_in_new_thread,
     list_index_pages,
     list_read_failures,
     print_step,
@@ -97,7 +97,7 @@ def run_reads(environment):
                 (cluster.mounts[0] / f"new{index}").write_bytes(b"")
     time.sleep(8)  # The store checkpoints its journal.
     restart_faulty_node(cluster)
-    failures = call_with_timeout(90, list_read_failures, cluster.mounts[1], sizes)
+    failures = call_in_new_thread(90, list_read_failures, cluster.mounts[1], sizes)
     print_step(cluster.describe_status())
     return (
         not failures,

@@ -18,7 +18,7 @@ from storage_support import (
     KIB,
     MIB,
     PAGE_SIZE,
-    call_with_timeout,
+    call_in_new_thread,
     list_read_failures,
     make_contents,
     print_step,
@@ -62,7 +62,7 @@ def run_repair(environment):
     print_step(cluster.describe_status())
     assert cluster.is_settled()
     cluster.kill_nodes(SOURCE_NODE)
-    failures = call_with_timeout(60, list_read_failures, cluster.mounts[1], sizes)
+    failures = call_in_new_thread(60, list_read_failures, cluster.mounts[1], sizes)
     return (
         not failures,
         f"{len(sizes)} intact files",

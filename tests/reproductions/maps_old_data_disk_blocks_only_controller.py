@@ -21,7 +21,7 @@ from operator_machines import (
     run_in_parallel,
     run_scenario,
     run_while_stopped,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -40,7 +40,7 @@ def restore_data_disk(root_directory: Path) -> str:
     controller.run_command("node", "take-over", "--other-controllers-are-lost")
     controller.start_node()
     for name in ("node1", "node2"):
-        assert wait_until(
+        assert poll_until(
             lambda: controller.try_command("node", "remove", name).returncode == 0, 60
         ), f"{name} was not removed within 60 s"
     controller.wait_for_health()

@@ -23,7 +23,7 @@ from operator_machines import (
     find_read_failure,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -43,7 +43,7 @@ def crash_during_growth(root_directory: Path) -> str:
     machines.append(Machine(root_directory, 2, WUTONG))
     machines[2].configure_node(first.issue_token(), *settings, disk_size="128M")
     machines[2].start_node()
-    assert wait_until(
+    assert poll_until(
         lambda: any("joins 2 others as a learner" in machine.read_log() for machine in machines),
         30, interval=0.002,
     ), "etcd did not grow within 30 s"

@@ -26,7 +26,7 @@ from operator_machines import (
     find_read_failure,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -70,7 +70,7 @@ def restore_two_controllers(root_directory: Path) -> str:
 
     machines[0].run_command("node", "remove", "node2")
     time.sleep(6)
-    if not wait_until(lambda: machines[0].get_status().get("active_controller"), 60):
+    if not poll_until(lambda: machines[0].get_status().get("active_controller"), 60):
         warnings = machines[0].get_status()["warnings"]
         remedies = {warning["code"]: warning["remedy"] for warning in warnings}
         raise PromiseBroken(f"expected an active controller within 60 s, got {remedies}")

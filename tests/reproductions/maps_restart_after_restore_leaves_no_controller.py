@@ -25,7 +25,7 @@ from operator_machines import (
     create_cluster,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 DATABASE_PATH = "etcd/data/member/snap/db"
@@ -48,7 +48,7 @@ def start_controllers(machines: list[Machine]) -> bool:
     run_in_parallel(Machine.start_node, machines)
     time.sleep(1)
     run_in_parallel(lambda machine: machine.run_command("node", "trust-disk"), machines)
-    return wait_until(
+    return poll_until(
         lambda: machines[0].get_status().get("active_controller"), TERM_TIMEOUT_SECONDS
     )
 

@@ -23,7 +23,7 @@ from operator_machines import (
     find_read_failure,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -64,8 +64,8 @@ def restore_snapshots(root_directory: Path) -> str:
     log_size = len(machines[0].read_log())
     run_in_parallel(Machine.start_node, machines)
     etcd_directory = f"{machines[2].directory}/lib/etcd"
-    assert wait_until(lambda: signal_processes(etcd_directory, signal.SIGSTOP), 10, interval=0.005)
-    assert wait_until(lambda: "is voting" in machines[0].read_log()[log_size:], 20, interval=0.01)
+    assert poll_until(lambda: signal_processes(etcd_directory, signal.SIGSTOP), 10, interval=0.005)
+    assert poll_until(lambda: "is voting" in machines[0].read_log()[log_size:], 20, interval=0.01)
     signal_processes(etcd_directory, signal.SIGCONT)
     for machine in machines:
         if machine.try_command("node", "wait", "--timeout", 25).returncode != 0:

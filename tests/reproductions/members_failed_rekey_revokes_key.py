@@ -19,7 +19,7 @@ from operator_machines import (
     create_cluster,
     find_read_failure,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -30,7 +30,7 @@ def check_failed_rekey(root_directory: Path) -> str:
     files = write_files(machines, "frames", 12, 20_000)
     third.run_command("node", "drain", third.name, "--wait")
     third.stop_node()
-    assert wait_until(lambda: first.try_command("node", "remove", third.name).returncode == 0, 20)
+    assert poll_until(lambda: first.try_command("node", "remove", third.name).returncode == 0, 20)
     time.sleep(6)  # The members restart without the removed key.
     first.wait_for_health()
     token = first.issue_token()
@@ -42,7 +42,7 @@ def check_failed_rekey(root_directory: Path) -> str:
         assert second.try_command("node", "rekey", token).returncode != 0, "rekey has succeeded"
     second.try_command("node", "start")
     expectation = "expected a working cluster after the controller's start"
-    if not wait_until(lambda: not second.is_node_running(), 8):
+    if not poll_until(lambda: not second.is_node_running(), 8):
         second.wait_for_health(20)
         assert find_read_failure(first, files) is None
         return f"{expectation}, got one"

@@ -144,5 +144,5 @@ def run_in_guest():
 
 if "--this-kernel" in sys.argv:
     os.sched_setaffinity(0, os.sched_getaffinity(0) - {BUSY_CORE})
-    run_case(check_replaced_directory, options=("--set", "uses_busy_polling=false"))
+    run_case(check_replaced_directory, settings={"uses_busy_polling": False})
 run_in_guest()

@@ -55,5 +55,5 @@ def check_memory(cluster):
 run_case(
     check_memory,
     4,
-    ("--set", f"memory_budget={BUDGET_MIB}M", "--set", f"{READER_INDEX}:has_disk=false"),
+    settings={"memory_budget": f"{BUDGET_MIB}M", f"{READER_INDEX}:has_disk": False},
 )

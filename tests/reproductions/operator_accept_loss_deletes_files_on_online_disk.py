@@ -18,7 +18,7 @@ from operator_machines import (
     create_cluster,
     find_read_failure,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -31,7 +31,7 @@ def return_removed_node(root_directory: Path) -> str:
     removed.kill_node()
     time.sleep(8)
     if not IS_CONTROL:
-        assert wait_until(
+        assert poll_until(
             lambda: observer.try_command("node", "remove", removed.name).returncode == 0, 30
         )
     lost.kill_node()
@@ -39,7 +39,7 @@ def return_removed_node(root_directory: Path) -> str:
     assert observer.get_status()["unavailable_groups"], "the repair ended before node4 was killed"
     removed.run_command("node", "rekey", observer.issue_token())
     removed.start_node()
-    if not wait_until(lambda: observer.get_status().get("unavailable_groups") == [], 45, 1):
+    if not poll_until(lambda: observer.get_status().get("unavailable_groups") == [], 45, 1):
         observer.try_command("accept-loss", "--delete-affected-files")
     if failure := find_read_failure(observer, files):
         raise PromiseBroken(f"expected 400 files with one lost disk, got {failure}")

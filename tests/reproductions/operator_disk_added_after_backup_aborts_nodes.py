@@ -20,7 +20,7 @@ from operator_machines import (
     create_cluster,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -62,7 +62,7 @@ def restore_and_add_disk(root_directory: Path) -> str:
         write_files(machines, "after", 300, 100 * KIB, timeout=20)
     except AssertionError as error:
         print(error)
-    if wait_until(lambda: not all(machine.is_node_running() for machine in machines), 5):
+    if poll_until(lambda: not all(machine.is_node_running() for machine in machines), 5):
         exited = [machine for machine in machines if not machine.is_node_running()]
         messages = [line[27:] for line in exited[0].read_log().splitlines() if " critical " in line]
         raise PromiseBroken(

@@ -21,7 +21,7 @@ from operator_machines import (
     create_cluster,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -35,7 +35,7 @@ def preview_and_accept_loss(root_directory: Path) -> str:
     run_in_parallel(Machine.stop_node, machines[3:])
     run_in_parallel(Machine.stop_node, machines[:3])
     run_in_parallel(Machine.start_node, machines[:3])
-    assert wait_until(
+    assert poll_until(
         lambda: sum(node["state"] == "up" for node in observer.get_status().get("nodes", [])) == 3,
         60,
     )

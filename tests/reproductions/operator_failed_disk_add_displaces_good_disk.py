@@ -16,7 +16,7 @@ from operator_machines import (
     PromiseBroken,
     create_cluster,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -35,7 +35,7 @@ def add_copied_disk(root_directory: Path) -> str:
     owner.stop_node()
     time.sleep(36)
     owner.start_node()
-    if not wait_until(
+    if not poll_until(
         lambda: str(owner.disk_path) in owner.try_command("disk", "list").stdout, 40, 1
     ):
         raise PromiseBroken(

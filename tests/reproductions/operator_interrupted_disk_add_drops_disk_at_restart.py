@@ -22,7 +22,7 @@ from operator_machines import (
     find_read_failure,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -45,7 +45,7 @@ def interrupt_disk_add(root_directory: Path) -> str:
                 machine.config_path,
             ]
         )
-        assert wait_until(lambda: len(os.listdir(disk_directory)) > 1, 20, interval=0.001), (
+        assert poll_until(lambda: len(os.listdir(disk_directory)) > 1, 20, interval=0.001), (
             "no new disk file"
         )
         if not IS_CONTROL:

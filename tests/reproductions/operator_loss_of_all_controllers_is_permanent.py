@@ -20,7 +20,7 @@ from operator_machines import (
     find_read_failure,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -48,7 +48,7 @@ def lose_controller_rack(root_directory: Path) -> str:
     def count_running_nodes() -> int:
         return sum(node["state"] == "up" for node in successor.get_status().get("nodes", []))
 
-    wait_until(
+    poll_until(
         lambda: not successor.is_node_running() or count_running_nodes() == len(survivors), 60, 1
     )
     if not successor.is_node_running():

@@ -14,7 +14,7 @@ from operator_machines import (
     PromiseBroken,
     create_cluster,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -25,7 +25,7 @@ def stop_machine(root_directory: Path) -> str:
     if not IS_CONTROL:
         faulty.disk_path.unlink()
     faulty.start_node()
-    assert wait_until(lambda: faulty.read_log().count("joined as node") == 2, 30)
+    assert poll_until(lambda: faulty.read_log().count("joined as node") == 2, 30)
     if observer.try_command("node", "wait", "--timeout", 30).returncode != 0:
         return "expected 'node wait' to fail or writes to continue, got a failure"
     victim.kill_node()

@@ -19,7 +19,7 @@ from operator_machines import (
     create_cluster,
     find_read_failure,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -39,7 +39,7 @@ def reuse_address(root_directory: Path) -> str:
     successor.configure_node(observer.issue_token(), "failure_domain=a")
     successor.start_node()
     time.sleep(10)
-    assert wait_until(lambda: observer.get_status().get("moving_group_count") == 0, 60)
+    assert poll_until(lambda: observer.get_status().get("moving_group_count") == 0, 60)
     files = write_files([*machines, successor], "shot", 400, 64 * KIB)
     successor.wait_for_health()
     time.sleep(5)

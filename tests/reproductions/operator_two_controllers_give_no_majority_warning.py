@@ -16,7 +16,7 @@ from operator_machines import (
     call_with_timeout,
     create_cluster,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -25,7 +25,7 @@ def retire_and_stop(root_directory: Path) -> str:
     retired = machines[4 if IS_CONTROL else 2]
     retired.run_command("node", "drain", retired.name, "--wait")
     retired.stop_node()
-    if not wait_until(
+    if not poll_until(
         lambda: machines[0].try_command("node", "remove", retired.name).returncode == 0, 30, 1
     ):
         return "expected a quorum or a warning, got a refusal of 'node remove'"

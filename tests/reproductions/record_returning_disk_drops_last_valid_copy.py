@@ -14,7 +14,7 @@ from storage_support import (
     DISKLESS_CONTROLLERS,
     KIB,
     PAGE_SIZE,
-    call_with_timeout,
+    call_in_new_thread,
     list_read_failures,
     make_contents,
     overwrite_pages,
@@ -56,7 +56,7 @@ def run_removal(environment):
     cluster.start_node(STOPPED_NODE)
     time.sleep(25)  # Placeholders are retried every 10 s.
     print_step(cluster.describe_status())
-    failures = call_with_timeout(60, list_read_failures, cluster.mounts[1], sizes)
+    failures = call_in_new_thread(60, list_read_failures, cluster.mounts[1], sizes)
     return (
         not failures,
         f"{len(sizes)} intact files",

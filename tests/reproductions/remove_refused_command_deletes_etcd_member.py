@@ -20,7 +20,7 @@ from operator_machines import (
     find_read_failure,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -42,7 +42,7 @@ def refuse_removal(root_directory: Path) -> str:
     run_in_parallel(Machine.start_node, [machines[0], machines[3]])
     time.sleep(3)
     machines[0].try_command("node", "trust-disk")
-    if not wait_until(lambda: machines[2].get_status().get("active_controller"), 45):
+    if not poll_until(lambda: machines[2].get_status().get("active_controller"), 45):
         raise PromiseBroken(
             f"expected an active controller within 45 s, got {machines[2].describe_status()}"
         )

@@ -14,7 +14,7 @@ from storage_support import (
     DISKLESS_CONTROLLERS,
     KIB,
     PAGE_SIZE,
-    call_with_timeout,
+    call_in_new_thread,
     list_read_failures,
     make_contents,
     overwrite_pages,
@@ -55,7 +55,7 @@ def run_maintenance(environment):
     run_command("node", "wait", "--timeout", 30)  # The runbook now erases the disk.
     wait_until(lambda: cluster.get_status()["resync"]["replica_count"] == 0)
     print_step(cluster.describe_status())
-    failures = call_with_timeout(60, list_read_failures, cluster.mounts[1], sizes)
+    failures = call_in_new_thread(60, list_read_failures, cluster.mounts[1], sizes)
     return (
         not failures,
         f"{len(sizes)} intact files",

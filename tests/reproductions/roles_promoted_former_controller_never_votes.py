@@ -21,7 +21,7 @@ from operator_machines import (
     create_cluster,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -51,7 +51,7 @@ def promote_former_controller(root_directory: Path) -> str:
     successor.run_command("node", "take-over", "--other-controllers-are-lost")
     successor.start_node()
     for name in ("node1", "node2"):
-        assert wait_until(
+        assert poll_until(
             lambda: successor.try_command("node", "remove", name).returncode == 0, 70
         ), f"{name} was not removed within 70 s"
     successor.wait_for_health()

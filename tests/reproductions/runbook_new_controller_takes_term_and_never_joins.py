@@ -18,7 +18,7 @@ from operator_machines import (
     PromiseBroken,
     create_cluster,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -26,7 +26,7 @@ def replace_controller(root_directory: Path) -> str:
     machines = create_cluster(root_directory, 4, "stop_timeout_seconds=2")
     survivors, replaced = machines[:2], machines[2]
     replaced.stop_node()
-    assert wait_until(
+    assert poll_until(
         lambda: machines[0].try_command("node", "remove", replaced.name).returncode == 0, 20
     ), "node remove failed"
     replaced.erase_system_disk()

@@ -17,7 +17,7 @@ from operator_machines import (
     create_cluster,
     find_read_failure,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -33,14 +33,14 @@ def stop_beside_learner(root_directory: Path) -> str:
     first.wait_for_copies()
     log_offset = len(crashed.read_log())
     threading.Thread(target=crashed.start_node).start()
-    assert wait_until(lambda: "as a learner" in crashed.read_log()[log_offset:], 30, 0.002)
+    assert poll_until(lambda: "as a learner" in crashed.read_log()[log_offset:], 30, 0.002)
     if IS_CONTROL:
         crashed.wait_for_health()
     else:
         crashed.signal_node(signal.SIGSTOP)
         threading.Timer(2, crashed.signal_node, [signal.SIGCONT]).start()
     stopped.stop_node()
-    if not wait_until(lambda: "is voting" in crashed.read_log()[log_offset:], 20):
+    if not poll_until(lambda: "is voting" in crashed.read_log()[log_offset:], 20):
         raise PromiseBroken(f"expected a quorum, got {first.describe_status()}")
     if failure := find_read_failure(reader, files):
         raise PromiseBroken(f"expected 20 files, got {failure}")

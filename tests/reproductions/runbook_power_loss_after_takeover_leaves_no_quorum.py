@@ -18,7 +18,7 @@ from operator_machines import (
     find_read_failure,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -31,7 +31,7 @@ def crash_after_takeover(root_directory: Path) -> str:
     successor.run_command("node", "take-over", "--other-controllers-are-lost")
     log_offset = len(successor.read_log())
     successor.start_node()
-    assert wait_until(lambda: "joined as node" in successor.read_log()[log_offset:], 60)
+    assert poll_until(lambda: "joined as node" in successor.read_log()[log_offset:], 60)
     time.sleep(3)
     successor.kill_node()
     for machine in machines if IS_CONTROL else reversed(machines):

@@ -16,7 +16,7 @@ from operator_machines import (
     create_cluster,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -39,7 +39,7 @@ def start_removed_controllers(root_directory: Path) -> str:
         successor.run_command("node", "remove", machine.name)
     log_offset = len(former[0].read_log())
     run_in_parallel(Machine.start_node, former)
-    if wait_until(lambda: "starts with its data" in former[0].read_log()[log_offset:], 6):
+    if poll_until(lambda: "starts with its data" in former[0].read_log()[log_offset:], 6):
         time.sleep(5)
         raise PromiseBroken(f"expected one cluster, got another with {former[0].describe_status()}")
     return "expected one cluster, got no second quorum"

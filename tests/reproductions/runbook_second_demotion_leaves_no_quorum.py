@@ -20,7 +20,7 @@ from operator_machines import (
     create_cluster,
     find_read_failure,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -38,7 +38,7 @@ def check_demotions(root_directory: Path) -> str:
     first, second, third = machines
     files = write_files(machines, "frames", 12, 20_000)
     assert restart_with_role(third, False), "the first demotion has failed"
-    assert wait_until(
+    assert poll_until(
         lambda: any("removed the etcd member" in machine.read_log() for machine in machines), 20
     ), "the member of the first demoted node was not removed"
     time.sleep(2)

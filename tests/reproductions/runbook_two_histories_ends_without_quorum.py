@@ -21,7 +21,7 @@ from operator_machines import (
     find_read_failure,
     run_in_parallel,
     run_scenario,
-    wait_until,
+    poll_until,
     write_files,
 )
 
@@ -44,7 +44,7 @@ def select_history(root_directory: Path) -> str:
 
     if not IS_CONTROL:
         start_nodes(former)
-        assert wait_until(lambda: "MAP_DIVERGED" in successor.describe_status(), 30)
+        assert poll_until(lambda: "MAP_DIVERGED" in successor.describe_status(), 30)
         time.sleep(10)
         run_in_parallel(Machine.stop_node, former)
     time.sleep(1)

@@ -13,7 +13,7 @@ import sys
 import time
 
 import search_path  # noqa: F401
-from harness import add_timeout, start_wutong
+from harness import run_in_child, use_cluster
 
 IS_CONTROL = "--control" in sys.argv
 DURATION_SECONDS = 15
@@ -66,9 +66,9 @@ def check_link_counts(cluster):
 
 
 try:
-    with start_wutong(3, "--set", "disk_prewrite_size=0", "--disk-size", "1G") as cluster:
-        add_timeout(check_link_counts, 150)(cluster)
-except (AssertionError, SystemExit, subprocess.SubprocessError) as error:
+    with use_cluster(disk_size="1G") as cluster:
+        run_in_child(lambda: check_link_counts(cluster), 150, starts_group=True)
+except (AssertionError, OSError, subprocess.SubprocessError) as error:
     print(error)
     sys.exit(1 if EXPECTATION in str(error) else 2)
 print(f"{EXPECTATION}, got that")

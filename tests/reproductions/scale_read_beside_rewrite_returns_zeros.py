@@ -16,7 +16,7 @@ import sys
 import time
 
 import search_path  # noqa: F401
-from harness import add_timeout, start_wutong
+from harness import run_in_child, use_cluster
 
 WRITE_FLAGS = os.O_WRONLY | (0 if "--control" in sys.argv else os.O_TRUNC)
 DURATION_SECONDS = 15
@@ -74,9 +74,9 @@ def check_reads(cluster):
 
 
 try:
-    with start_wutong(3, "--set", "disk_prewrite_size=0") as cluster:
-        add_timeout(check_reads, 150)(cluster)
-except (AssertionError, SystemExit, subprocess.SubprocessError) as error:
+    with use_cluster() as cluster:
+        run_in_child(lambda: check_reads(cluster), 150, starts_group=True)
+except (AssertionError, OSError, subprocess.SubprocessError) as error:
     print(error)
     sys.exit(1 if EXPECTATION in str(error) else 2)
 print(f"{EXPECTATION}, got none")

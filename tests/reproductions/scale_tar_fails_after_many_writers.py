@@ -13,7 +13,7 @@ import threading
 import time
 
 import search_path  # noqa: F401
-from harness import add_timeout, start_wutong
+from harness import run_in_child, use_cluster
 
 NODE_COUNT = 96
 WRITER_COUNT = 8 if "--control" in sys.argv else NODE_COUNT - 1
@@ -50,11 +50,9 @@ def check_archives(cluster):
 
 
 try:
-    with start_wutong(
-        NODE_COUNT, "--set", "disk_prewrite_size=0", "--set", "memory_budget=64M"
-    ) as cluster:
-        add_timeout(check_archives, 150)(cluster)
-except (AssertionError, SystemExit, subprocess.SubprocessError) as error:
+    with use_cluster(NODE_COUNT, settings={"memory_budget": "64M"}) as cluster:
+        run_in_child(lambda: check_archives(cluster), 150, starts_group=True)
+except (AssertionError, OSError, subprocess.SubprocessError) as error:
     print(error)
     sys.exit(1 if "failures of tar" in str(error) else 2)
 print(f"expected 0 failures of tar, got 0 of {ROUND_COUNT}")

@@ -13,11 +13,11 @@ from storage_support import (
     DISKLESS_CONTROLLERS,
     MIB,
     PAGE_SIZE,
-    call_with_timeout,
+    call_in_new_thread,
     find_offsets,
     list_read_failures,
     make_contents,
-    poll_condition,
+    poll_until,
     print_step,
     run_scenario,
     run_wutong,
@@ -39,14 +39,14 @@ def run_removal(environment):
     (offset,) = find_offsets(disk.path, make_contents("frame0", 64))
     if not environment.is_control:
         disk.send_command("bad", offset, PAGE_SIZE, 60_000)
-    assert not call_with_timeout(20, list_read_failures, mount, sizes)
+    assert not call_in_new_thread(20, list_read_failures, mount, sizes)
     disk.send_command("fail", 0, 10**6, 10**6)
 
     def has_disk_failed():
         write_files(mount, "later", 1, MIB)
         return cluster.get_node(FAULTY_NODE)["disks"][0]["state"] == "failed"
 
-    assert poll_condition(has_disk_failed, 20)
+    assert poll_until(has_disk_failed, 20)
     incarnation = cluster.get_node(FAULTY_NODE)["incarnation"]
     try:
         run_wutong(

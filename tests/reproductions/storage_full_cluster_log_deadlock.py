@@ -15,7 +15,7 @@ import time
 import search_path  # noqa: F401
 from storage_support import (
     MIB,
-    call_with_timeout,
+    call_in_new_thread,
     list_read_failures,
     print_step,
     run_scenario,
@@ -42,7 +42,7 @@ def list_stalled_calls(mount, sizes, deleted_name):
     stalled_calls = []
     for name, call in calls.items():
         try:
-            assert not call_with_timeout(25, *call)
+            assert not call_in_new_thread(25, *call)
         except TimeoutError:
             stalled_calls.append(name)
     return stalled_calls

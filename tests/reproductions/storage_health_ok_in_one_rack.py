@@ -14,7 +14,7 @@ from storage_support import (
     MIB,
     get_file_info,
     list_replica_nodes,
-    poll_condition,
+    poll_until,
     print_step,
     run_scenario,
     write_files,
@@ -35,7 +35,7 @@ def run_change(environment):
     for index, rack in RACKS.items():
         cluster.stop_node(index)
         cluster.start(f"{index}:failure_domain={rack}")
-    poll_condition(cluster.is_settled, 45)
+    poll_until(cluster.is_settled, 45)
     time.sleep(5)
     print_step(cluster.describe_status())
 

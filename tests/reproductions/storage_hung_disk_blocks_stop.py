@@ -13,7 +13,7 @@ import search_path  # noqa: F401
 from storage_support import (
     DISKLESS_CONTROLLERS,
     MIB,
-    poll_condition,
+    poll_until,
     print_step,
     run_scenario,
     write_files,
@@ -40,7 +40,7 @@ def run_stop(environment):
     print_step(cluster.describe_status())
     pid = cluster.get_pid(FAULTY_NODE)
     os.kill(pid, signal.SIGTERM)
-    has_stopped = poll_condition(lambda: not is_process_running(pid), 30)
+    has_stopped = poll_until(lambda: not is_process_running(pid), 30)
     print_step(cluster.read_log(FAULTY_NODE).splitlines()[-1])
     return (
         has_stopped,

@@ -13,9 +13,9 @@ import search_path  # noqa: F401
 from storage_support import (
     DISKLESS_CONTROLLERS,
     MIB,
-    call_with_timeout,
+    call_in_new_thread,
     list_read_failures,
-    poll_condition,
+    poll_until,
     print_step,
     run_scenario,
     run_wutong,
@@ -48,14 +48,14 @@ def run_restore(environment):
     time.sleep(1)
     cluster.launch_nodes(RESTORED_NODE)
     time.sleep(3)
-    if not poll_condition(lambda: not cluster.get_status()["unavailable_groups"], 60):
+    if not poll_until(lambda: not cluster.get_status()["unavailable_groups"], 60):
         print_step(run_wutong("status", mount).stdout)
         return (
             False,
             "available groups",
             f"{len(cluster.get_status()['unavailable_groups'])} unavailable after 60 s",
         )
-    failures = call_with_timeout(30, list_read_failures, mount, sizes)
+    failures = call_in_new_thread(30, list_read_failures, mount, sizes)
     return not failures, "the closed contents", failures or "those"
 
 

@@ -12,7 +12,7 @@ import time
 import search_path  # noqa: F401
 from storage_support import (
     DISKLESS_CONTROLLERS,
-    call_with_timeout,
+    call_in_new_thread,
     get_file_info,
     list_index_pages,
     list_read_failures,
@@ -59,7 +59,7 @@ def run_shutdown(environment):
     time.sleep(45)  # Scrub starts 30 s after a damaged read.
     print_step(cluster.describe_status())
     print_step(*[line for line in cluster.read_log(partner).splitlines() if "is damaged" in line])
-    failures = call_with_timeout(60, list_read_failures, mount, sizes)
+    failures = call_in_new_thread(60, list_read_failures, mount, sizes)
     return (
         not failures,
         f"{len(sizes)} readable files",

@@ -17,9 +17,9 @@ from storage_support import (
     DISKLESS_CONTROLLERS,
     KIB,
     MIB,
-    call_with_timeout,
+    call_in_new_thread,
     get_file_info,
-    poll_condition,
+    poll_until,
     print_step,
     run_scenario,
     write_files,
@@ -61,10 +61,10 @@ def run_absence(environment):
     if not environment.is_control:
         cluster.start_node(RETURNING_NODE)
     time.sleep(3)
-    is_settled = poll_condition(cluster.is_settled, 60)
+    is_settled = poll_until(cluster.is_settled, 60)
     print_step(cluster.read_log(RETURNING_NODE).splitlines()[-1])
     try:
-        call_with_timeout(20, write_files, cluster.mounts[1], "frame", 3, MIB)
+        call_in_new_thread(20, write_files, cluster.mounts[1], "frame", 3, MIB)
     except OSError as error:
         print_step("writing 3 MiB:", error)
     return is_settled, "a complete resync within 60 s", cluster.describe_status()

@@ -12,7 +12,7 @@ from storage_support import (
     DISKLESS_CONTROLLERS,
     MIB,
     PAGE_SIZE,
-    call_with_timeout,
+    call_in_new_thread,
     find_offsets,
     get_file_info,
     list_read_failures,
@@ -44,7 +44,7 @@ def run_reads(environment):
         cluster.stop_node(FAULTY_NODE)  # Drops its caches. It prefers its own disk for reads.
         cluster.start()
         start_time = time.monotonic()
-        failures = call_with_timeout(60, list_read_failures, cluster.mounts[FAULTY_NODE], sizes)
+        failures = call_in_new_thread(60, list_read_failures, cluster.mounts[FAULTY_NODE], sizes)
         print_step(f"read took {time.monotonic() - start_time:.1f} s, failures: {failures}")
         time.sleep(12)
     failed_read_count, _ = disk.send_command("count")
@@ -60,7 +60,7 @@ def run_reads(environment):
 
     disk.send_command("bad", 0, 0, 0)  # The last read need not wait.
     cluster.kill_nodes(partner)
-    failures = call_with_timeout(60, list_read_failures, cluster.mounts[1], sizes)
+    failures = call_in_new_thread(60, list_read_failures, cluster.mounts[1], sizes)
     return (
         not failures,
         "a repaired copy that survives the loss of the other machine",

@@ -11,7 +11,7 @@ import time
 import search_path  # noqa: F401
 from storage_support import (
     DISKLESS_CONTROLLERS,
-    call_with_timeout,
+    call_in_new_thread,
     find_offsets,
     get_file_info,
     list_read_failures,
@@ -60,7 +60,7 @@ def run_reboot(environment):
     print_step(cluster.describe_status())
     cluster.stop()  # Drops the caches.
     cluster.start()
-    failures = call_with_timeout(30, list_read_failures, cluster.mounts[1], {name: size})
+    failures = call_in_new_thread(30, list_read_failures, cluster.mounts[1], {name: size})
     print_step(run_wutong("fsck", "--data", mount, check=False, timeout=60).stdout.strip())
     return not failures, "the closed contents from the intact copy", failures or "those contents"
 

@@ -14,7 +14,7 @@ import search_path  # noqa: F401
 from storage_support import (
     DISKLESS_CONTROLLERS,
     KIB,
-    call_with_timeout,
+    call_in_new_thread,
     print_step,
     run_scenario,
     wait_until,
@@ -45,7 +45,7 @@ def run_chmod(environment):
     def change_modes(first_index):
         with contextlib.suppress(OSError):  # ENOSPC is a correct answer, and TimeoutError a stall.
             for name in names[first_index::8]:
-                call_with_timeout(15, os.chmod, mount / name, 0o664)
+                call_in_new_thread(15, os.chmod, mount / name, 0o664)
 
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(change_modes, range(8)))
@@ -54,7 +54,7 @@ def run_chmod(environment):
     def is_deletion_stalled(index):
         try:
             for name in names[-1 - index:: -500]:
-                call_with_timeout(30, os.unlink, cluster.mounts[index] / name)
+                call_in_new_thread(30, os.unlink, cluster.mounts[index] / name)
         except TimeoutError:
             return True
         return False

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import search_path  # noqa: F401
-from storage_support import KIB, MIB, poll_condition, run_scenario, write_files
+from storage_support import KIB, MIB, poll_until, run_scenario, write_files
 
 
 def write_during_errors(environment):
@@ -33,7 +33,7 @@ def write_during_errors(environment):
             return (all(write.done() for write in writes) and cluster.is_settled()
                     and all(disk["state"] == "up" for disk in cluster.list_disks()))
 
-        if not poll_condition(has_recovered, 60):
+        if not poll_until(has_recovered, 60):
             return False, f"three working disks after {name}", cluster.describe_status()
         for write in writes:
             write.result()

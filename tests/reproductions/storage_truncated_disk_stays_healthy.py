@@ -12,7 +12,7 @@ import search_path  # noqa: F401
 from storage_support import (
     DISKLESS_CONTROLLERS,
     MIB,
-    call_with_timeout,
+    call_in_new_thread,
     list_read_failures,
     print_step,
     run_scenario,
@@ -39,7 +39,7 @@ def run_truncation(environment):
         *[line for line in cluster.read_log(FAULTY_NODE).splitlines() if "superblock" in line]
     )
     cluster.kill_nodes(LOST_NODE)
-    failures = call_with_timeout(60, list_read_failures, cluster.mounts[0], sizes)
+    failures = call_in_new_thread(60, list_read_failures, cluster.mounts[0], sizes)
     return (
         not failures,
         f"{len(sizes)} readable files",

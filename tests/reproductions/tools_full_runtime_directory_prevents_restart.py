@@ -14,7 +14,7 @@ from operator_machines import (
     PromiseBroken,
     create_cluster,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -27,7 +27,7 @@ def check_restart(root_directory: Path) -> str:
             process = subprocess.Popen(
                 [WUTONG, "node", "run", "--config", machine.config_path], stderr=log
             )
-        assert wait_until(
+        assert poll_until(
             lambda: process.poll() is not None or machine.get_status()["health"] == "ok", 40
         )
         return process

@@ -21,7 +21,7 @@ def read_unrelated_path(cluster):
     if not IS_CONTROL:
         subprocess.run(["mount", "-t", "tmpfs", "none", local / "job/tmp"], check=True)
     cluster.signal_node(2, signal.SIGTERM)
-    while cluster.is_running(2):
+    while cluster.is_node_running(2):
         time.sleep(0.1)
     (peer / "job/tmp").rmdir()
     time.sleep(0.5)

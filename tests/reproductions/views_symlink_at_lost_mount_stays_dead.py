@@ -16,7 +16,7 @@ from data_support import IS_CONTROL, run_case
 
 def restart_node(cluster, change_tree):
     cluster.signal_node(2, signal.SIGTERM)
-    while cluster.is_running(2):
+    while cluster.is_node_running(2):
         time.sleep(0.1)
     change_tree()
     time.sleep(0.5)

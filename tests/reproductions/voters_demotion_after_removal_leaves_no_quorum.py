@@ -9,14 +9,14 @@ import time
 from pathlib import Path
 
 import search_path  # noqa: F401
-from operator_machines import IS_CONTROL, PromiseBroken, create_cluster, run_scenario, wait_until
+from operator_machines import IS_CONTROL, PromiseBroken, create_cluster, run_scenario, poll_until
 
 
 def check_demotion(root_directory: Path) -> str:
     first, second, third = create_cluster(root_directory, 3, "stop_timeout_seconds=5")
     time.sleep(3)
     third.stop_node()
-    assert wait_until(lambda: first.try_command("node", "remove", third.name).returncode == 0, 30)
+    assert poll_until(lambda: first.try_command("node", "remove", third.name).returncode == 0, 30)
     second.wait_for_health()
     time.sleep(5 if IS_CONTROL else 0)
     second.stop_node()

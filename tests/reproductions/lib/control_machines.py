@@ -15,8 +15,7 @@ import time
 import traceback
 from pathlib import Path
 
-
-from local_cluster import WUTONG, is_process_running, run_wutong, wait_until
+from local_cluster import WUTONG, is_process_running, list_descendants, run_wutong, wait_until
 from namespace_cluster import NamespaceCluster, get_host
 
 IS_CONTROL_RUN = "--control" in sys.argv[1:]
@@ -37,14 +36,6 @@ for index in itertools.count():
         print("errno", error.errno, flush=True)
     time.sleep(0.02)
 """
-
-
-def list_descendants(pid):
-    children = []
-    for path in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            children += map(int, path.read_text().split())
-    return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
 def send_signal(pids, signal_number):

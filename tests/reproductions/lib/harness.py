@@ -1,103 +1,141 @@
-"""Starts local clusters for checks. The working directory is the project checkout."""
+"""Runs one case on a new cluster, in a child process with a timeout, and removes the cluster."""
 
 import contextlib
-import functools
-import json
-import multiprocessing
 import os
+import pickle
+import select
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
-import time
-from collections.abc import Callable, Iterator
+import traceback
 from pathlib import Path
 
-WUTONG = Path(os.environ.get("WUTONG", "build/wutong")).resolve()
+from local_cluster import LocalCluster, list_descendants, poll_until
+
+IS_CONTROL = "--control" in sys.argv[1:]
+KIB, MIB = 1 << 10, 1 << 20
+DISKLESS_CONTROLLERS = {f"{index}:has_disk": False for index in range(3)}
 
 
-def run_command(*arguments: object, timeout: float = 600, env: dict[str, str] | None = None) -> str:
-    command = [str(argument) for argument in arguments]
-    result = subprocess.run(
-        command, capture_output=True, text=True, timeout=timeout, env=os.environ | (env or {})
-    )
-    if result.returncode != 0:
-        detail = " ".join((result.stdout + result.stderr).split())[-150:]
-        sys.exit(f"{Path(command[0]).name} exited {result.returncode}: {detail}")
-    return result.stdout.strip()
+class SetupError(Exception):
+    """The case could not be set up. The script exits with 2."""
 
 
-class Cluster:
-    def __init__(self, directory: Path, options: list[object]) -> None:
-        self.directory, self.options = directory, options
-        self.mounts: list[Path] = []
+class ChildTimeoutError(TimeoutError):
+    """The function of `run_in_child` has not returned."""
 
-    def start_all(self) -> None:
-        output = run_command(WUTONG, "local", "up", self.directory, *self.options)
-        self.mounts = [Path(mount) for mount in output.splitlines()[-1].split(",")]
 
-    def stop_all(self) -> None:
-        # The exit code 3 reports unsaved writes to files that are still open.
-        run_command("sh", "-c", '"$@" || [ $? = 3 ]', "sh", WUTONG, "local", "down", self.directory)
+def run_command(*arguments, check=True, timeout=60, uid=None, **options):
+    if uid is not None:
+        options |= {"user": uid, "group": uid, "extra_groups": []}
+    result = subprocess.run([str(argument) for argument in arguments], capture_output=True,
+                            text=True, errors="replace", timeout=timeout, **options)
+    if check and result.returncode != 0:
+        raise SetupError(f"{arguments} exited with {result.returncode}: {result.stderr[-300:]}")
+    return result
 
-    def start_node(self, index: int) -> None:
-        run_command(WUTONG, "local", "start", self.directory, index)
 
-    def signal_node(self, index: int, number: signal.Signals) -> None:
-        os.kill(int((self.directory / f"node/{index}/pid").read_text()), number)
+def set_user(uid, gids=()):
+    os.setgroups(list(gids))
+    os.setresgid(uid, uid, uid)
+    os.setresuid(uid, uid, uid)
 
-    def get_data_directory(self, index: int) -> Path:
-        return self.directory / f"node/{index}/data"
 
-    def wait_until_healthy(self, mount: Path, timeout: float = 120) -> None:
-        deadline = time.monotonic() + timeout
-        while time.monotonic() < deadline:
-            command = [str(WUTONG), "status", str(mount), "--json"]
-            output = subprocess.run(command, capture_output=True, timeout=60).stdout
-            if output and json.loads(output)["health"] == "ok":
-                return
-            time.sleep(0.5)
-        sys.exit(f"health is not ok after {timeout} s")
+def run_in_child(function, timeout, uid=None, starts_group=False):
+    """Returns the value of `function`, or raises its exception or ChildTimeoutError."""
+    read_descriptor, write_descriptor = os.pipe()
+    sys.stdout.flush()
+    if (pid := os.fork()) == 0:
+        try:
+            if starts_group:
+                os.setpgrp()
+            if uid is not None:
+                set_user(uid)
+            outcome = (function(), None)
+        except BaseException as error:
+            error.add_note(traceback.format_exc())
+            outcome = (None, error)
+        try:
+            sys.stdout.flush()
+            with open(write_descriptor, "wb") as pipe:
+                pickle.dump(outcome, pipe)
+        finally:
+            os._exit(0)
+    os.close(write_descriptor)
+    try:
+        with open(read_descriptor, "rb") as pipe:
+            if not select.select([pipe], [], [], timeout)[0]:
+                raise ChildTimeoutError(f"no result within {timeout} s")
+            value, error = pickle.load(pipe)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            (os.killpg if starts_group else os.kill)(pid, signal.SIGKILL)
+        poll_until(lambda: os.waitpid(pid, os.WNOHANG)[0] != 0, 2, interval=0.02)
+    if error is not None:
+        raise error
+    return value
+
+
+def list_mount_points(directory):
+    paths = [line.split()[4] for line in Path("/proc/self/mountinfo").read_text().splitlines()]
+    return [path.encode().decode("unicode_escape") for path in paths
+            if path.startswith(f"{directory}/")]
+
+
+def remove_cluster(cluster):
+    for index in filter(cluster.is_node_running, range(cluster.node_count)):
+        node_pid = cluster.get_pid(index)
+        for pid in [node_pid, *list_descendants(node_pid)]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+    for _ in range(5):
+        for path in reversed(list_mount_points(cluster.directory.parent)):
+            run_command("umount", "--force", "--lazy", "--no-canonicalize", path, check=False,
+                        timeout=10)
+    with contextlib.suppress(AssertionError):
+        cluster.stop()
+    if not list_mount_points(cluster.directory.parent):
+        shutil.rmtree(cluster.directory.parent, ignore_errors=True)
 
 
 @contextlib.contextmanager
-def start_wutong(node_count: int, *options: object) -> Iterator[Cluster]:
-    if not WUTONG.exists():
-        sys.exit("build/wutong is missing: run scripts/build.sh")
-    directory = Path(tempfile.mkdtemp(prefix="check-", dir="/var/tmp"))
+def use_cluster(node_count=3, disk_size="2G", settings=None, cluster_class=LocalCluster,
+                starts_cluster=True, checks_stop=True):
+    """With `checks_stop`, the nodes must stop in order afterwards. Otherwise they are killed."""
+    directory = Path(tempfile.mkdtemp(prefix="reproduction-", dir="/var/tmp"))
     directory.chmod(0o755)
-    cluster = Cluster(directory / "cluster", ["--nodes", node_count, *options])
+    cluster = cluster_class(directory / "cluster", node_count, disk_size, settings)
     try:
-        cluster.start_all()
+        if starts_cluster:
+            cluster.start()
         yield cluster
+        if checks_stop:
+            for index in filter(cluster.is_node_running, range(node_count)):
+                cluster.resume_node(index)
+            cluster.stop()
     finally:
-        cluster.stop_all()
-        shutil.rmtree(directory)
+        if "--logs" in sys.argv[1:]:
+            cluster.print_logs(60)
+        remove_cluster(cluster)
 
 
-def add_timeout(
-    check: Callable[[Cluster], None], timeout: float = 120
-) -> Callable[[Cluster], None]:
-    """Runs `check` in a new process group. Killing it ends its processes and descriptors."""
+def run_case(case, node_count=3, timeout=150, is_timeout_a_bug=False, **cluster_options):
+    """`case(cluster)` returns whether the promise was violated, and the last line to print.
 
-    @functools.wraps(check)
-    def run_in_child(cluster: Cluster) -> None:
-        receiver, sender = multiprocessing.Pipe(duplex=False)
-        if (pid := os.fork()) == 0:
-            try:
-                os.setpgrp()
-                check(cluster)
-                sender.send("")
-            except BaseException as error:
-                sender.send(str(error) or repr(error))
-            finally:
-                os._exit(0)
-        try:
-            assert receiver.poll(timeout), f"expected a result within {timeout} s, got none"
-            message = receiver.recv()
-            assert not message, message
-        finally:
-            os.killpg(pid, signal.SIGKILL)
-
-    return run_in_child
+    Exits with 1 or 0 accordingly, and with 2 if `case` has no result.
+    """
+    sys.stdout.reconfigure(line_buffering=True)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        with use_cluster(node_count, **cluster_options) as cluster:
+            is_violated, message = run_in_child(lambda: case(cluster), timeout, starts_group=True)
+        exit_code = int(bool(is_violated))
+    except ChildTimeoutError as error:
+        exit_code, message = 1 if is_timeout_a_bug else 2, f"expected a result, got {error}"
+    except BaseException as error:
+        traceback.print_exc(file=sys.stdout)
+        exit_code, message = 2, f"expected the setup to succeed, got {error!r}"
+    print(message)
+    sys.exit(exit_code)

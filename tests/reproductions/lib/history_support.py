@@ -1,17 +1,9 @@
-"""Runs one case on a new cluster. The working directory is the project checkout."""
+"""Faults and status queries for the cases that have open files on a paused mount."""
 
-import contextlib
 import multiprocessing
-import os
-import shutil
-import signal
-import sys
-import tempfile
 import time
-import traceback
-from pathlib import Path
 
-
+import harness
 from local_cluster import LocalCluster, wait_until
 from namespace_cluster import NamespaceCluster
 
@@ -67,59 +59,9 @@ def start_call(function, *arguments):
     return receiver.recv
 
 
-def run_in_child(function, timeout):
-    """Returns the exit code and message of `function`, which runs in its own process group."""
-    receiver, sender = multiprocessing.Pipe(duplex=False)
-    if (pid := os.fork()) == 0:
-        try:
-            os.setpgrp()
-            is_violated, message = function()
-            sender.send((int(bool(is_violated)), message))
-        except BaseException as error:
-            traceback.print_exc()
-            sender.send((2, f"expected the case to run, got {error!r}"))
-        finally:
-            sys.stdout.flush()
-            os._exit(0)
-    try:
-        if not receiver.poll(timeout):
-            return 2, f"expected a result within {timeout} s, got none"
-        return receiver.recv()
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(pid, signal.SIGKILL)
-
-
 def run_case(case, node_count=3, uses_namespaces=False, settings=None, timeout=150):
     """Exits with 1 if `case(cluster, is_control)` returns (True, message); with 2 on an error."""
-    sys.stdout.reconfigure(line_buffering=True)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    directory = Path(tempfile.mkdtemp(prefix="repro-history-", dir="/var/tmp"))
-    directory.chmod(0o755)
-    cluster = None
-    try:
-        cluster_class = NamespaceCluster if uses_namespaces else LocalCluster
-        cluster = cluster_class(
-            directory / "cluster",
-            node_count,
-            "1G",
-            {"uses_busy_polling": False, **(settings or {})},
-        )
-
-        def start_and_run():
-            cluster.start()
-            return case(cluster, "--control" in sys.argv[1:])
-
-        exit_code, message = run_in_child(start_and_run, timeout)
-    except Exception as error:
-        exit_code, message = 2, f"expected a cluster, got {error!r}"
-    finally:
-        if cluster:
-            for index in filter(cluster.is_node_running, range(node_count)):
-                cluster.resume_node(index)
-            with contextlib.suppress(AssertionError):
-                cluster.stop()
-        if f"{directory}/" not in Path("/proc/self/mounts").read_text():
-            shutil.rmtree(directory, ignore_errors=True)
-    print(message)
-    sys.exit(exit_code)
+    harness.run_case(lambda cluster: case(cluster, harness.IS_CONTROL), node_count, timeout,
+                     disk_size="1G", settings={"uses_busy_polling": False, **(settings or {})},
+                     cluster_class=NamespaceCluster if uses_namespaces else LocalCluster,
+                     checks_stop=False)

@@ -1,26 +1,19 @@
-"""Runs one case on a new cluster. The working directory is the project checkout."""
+"""Remote-controlled processes and faults for the cases that return a Verdict."""
 
 import contextlib
 import json
 import multiprocessing
 import os
-import shutil
 import signal
 import subprocess
 import sys
-import tempfile
-import traceback
 from dataclasses import dataclass
 from pathlib import Path
 
-
+import harness
 import local_cluster
-from local_cluster import LocalCluster, run_wutong, wait_until
-
-IS_CONTROL = "--control" in sys.argv[1:]
-KIB = 1 << 10
-MIB = 1 << 20
-DISKLESS_CONTROLLERS = {f"{index}:has_disk": False for index in range(3)}
+from harness import DISKLESS_CONTROLLERS, IS_CONTROL, KIB, MIB  # noqa: F401
+from local_cluster import list_descendants, run_wutong, wait_until  # noqa: F401
 
 
 @dataclass
@@ -95,14 +88,6 @@ class Program:
             os.kill(self.pid, signal.SIGKILL)
             while not self._exit_error and self.read_result(10):
                 pass
-
-
-def list_descendants(pid):
-    children = []
-    for path in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            children += map(int, path.read_text().split())
-    return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
 def wait_for_fence(cluster, index, observer_index=0):
@@ -189,74 +174,13 @@ def enter_preemptible_kernel():
     sys.exit(result.returncode if verdict_lines and result.returncode in (0, 1) else 2)
 
 
-def list_mount_points(directory):
-    lines = Path("/proc/self/mounts").read_text().splitlines()
-    return [path for line in lines if (path := line.split()[1]).startswith(f"{directory}/")]
-
-
-def remove_cluster(cluster):
-    for index in filter(cluster.is_node_running, range(cluster.node_count)):
-        node_pid = cluster.get_pid(index)
-        for pid in [node_pid, *list_descendants(node_pid)]:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-    for _ in range(5):
-        for path in reversed(list_mount_points(cluster.directory.parent)):
-            subprocess.run(
-                ["umount", "--force", "--lazy", "--no-canonicalize", path],
-                capture_output=True,
-                timeout=10,
-            )
-    with contextlib.suppress(AssertionError):
-        cluster.stop()
-    if not list_mount_points(cluster.directory.parent):
-        shutil.rmtree(cluster.directory.parent, ignore_errors=True)
-
-
-def run_case(
-    case,
-    node_count=3,
-    disk_size="512M",
-    settings=None,
-    cluster_class=LocalCluster,
-    timeout=200,
-    starts_cluster=True,
-):
+def run_case(case, node_count=3, disk_size="512M", settings=None, timeout=200, **cluster_options):
     """Exits with 0 or 1 according to the Verdict of `case(cluster)`, and with 2 if it has none."""
-    directory = Path(tempfile.mkdtemp(prefix="known-", dir="/var/tmp"))
-    directory.chmod(0o755)
-    cluster = cluster_class(
-        directory / "cluster",
-        node_count,
-        disk_size,
-        {"uses_busy_polling": False, **(settings or {})},
-    )
-    receiver, sender = multiprocessing.Pipe(duplex=False)
-    if (pid := os.fork()) == 0:
-        try:
-            os.setpgrp()
-            if starts_cluster:
-                cluster.start()
-            verdict = case(cluster)
-            sys.stdout.flush()
-            sender.send(verdict)
-        except BaseException as error:
-            traceback.print_exc(file=sys.stdout)
-            sys.stdout.flush()
-            sender.send(repr(error))
-        finally:
-            os._exit(0)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        verdict = receiver.recv() if receiver.poll(timeout) else f"no result within {timeout} s"
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(pid, signal.SIGKILL)
-        if "--logs" in sys.argv[1:]:
-            cluster.print_logs(60)
-        remove_cluster(cluster)
-    if not isinstance(verdict, Verdict):
-        print(f"expected the setup to succeed, got {verdict}")
-        sys.exit(2)
-    print(f"expected {verdict.expected}, got {verdict.actual}")
-    sys.exit(0 if verdict.is_correct else 1)
+
+    def check_verdict(cluster):
+        verdict = case(cluster)
+        return not verdict.is_correct, f"expected {verdict.expected}, got {verdict.actual}"
+
+    harness.run_case(check_verdict, node_count, timeout, disk_size=disk_size,
+                     settings={"uses_busy_polling": False, **(settings or {})}, checks_stop=False,
+                     **cluster_options)

@@ -1,17 +1,12 @@
-"""Runs one case on a new local cluster, in a child process with a timeout."""
+"""System calls for the cases that concern names and mounts."""
 
 import ctypes
 import errno
-import multiprocessing
 import os
-import signal
-import sys
-import traceback
 from pathlib import Path
 
-import harness
+from harness import IS_CONTROL, run_case  # noqa: F401
 
-IS_CONTROL = "--control" in sys.argv
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2
@@ -49,36 +44,3 @@ def get_outcome(function, *arguments, **options):
     except OSError as error:
         return errno.errorcode[error.errno]
     return "ok"
-
-
-def run_in_child(case, cluster, timeout):
-    receiver, sender = multiprocessing.Pipe(duplex=False)
-    sys.stdout.flush()
-    if (pid := os.fork()) == 0:
-        try:
-            os.setpgrp()
-            is_violated, message = case(cluster)
-            sys.stdout.flush()
-            sender.send((int(is_violated), message))
-        except BaseException as error:
-            traceback.print_exc()
-            sender.send((2, f"expected the setup to succeed, got {error!r}"))
-        finally:
-            os._exit(0)
-    try:
-        if receiver.poll(timeout):
-            return receiver.recv()
-        return 2, f"expected a result within {timeout} s, got none"
-    finally:
-        os.killpg(pid, signal.SIGKILL)
-
-
-def run_case(case, node_count=3, options=(), timeout=150):
-    """`case(cluster)` returns whether the promise was violated, and the last line to print."""
-    try:
-        with harness.start_wutong(node_count, "--set", "disk_prewrite_size=0", *options) as cluster:
-            exit_code, message = run_in_child(case, cluster, timeout)
-    except SystemExit as error:
-        exit_code, message = 2, f"expected the cluster to start and stop, got {error}"
-    print(message)
-    sys.exit(exit_code)

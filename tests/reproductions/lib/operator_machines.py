@@ -23,11 +23,10 @@ from pathlib import Path
 from typing import Any
 
 from forced_stop import get_forced_stop_arguments
+from harness import IS_CONTROL, KIB, MIB  # noqa: F401
+from local_cluster import WUTONG, poll_until
 
-WUTONG = Path(os.environ.get("WUTONG", "build/wutong")).resolve()
-IS_CONTROL = "--control" in sys.argv
 IS_VERBOSE = "--verbose" in sys.argv
-KIB, MIB = 1 << 10, 1 << 20
 MNT_DETACH = 2
 FileSizes = dict[str, int]
 
@@ -136,7 +135,7 @@ class Machine:
 
     def kill_node(self) -> None:
         self.signal_node(signal.SIGKILL)
-        assert wait_until(lambda: not self.is_node_running(), 10), f"{self.name} survived SIGKILL"
+        assert poll_until(lambda: not self.is_node_running(), 10), f"{self.name} survived SIGKILL"
 
     def erase_system_disk(self) -> None:
         """Deletes what a re-image deletes. The node must not be running. The data disks stay."""
@@ -175,13 +174,13 @@ class Machine:
 
     def wait_for_copies(self, timeout: int = 90) -> None:
         """Unlike `wait_for_health`, does not wait for a spare controller."""
-        assert wait_until(lambda: self.get_status()["health"] == "ok", timeout), (
+        assert poll_until(lambda: self.get_status()["health"] == "ok", timeout), (
             f"{self.name}: expected health ok, got {self.describe_status()}"
         )
 
     def restart_if_node_exits(self, timeout: float) -> None:
         """Does what Restart=on-failure in wutong.service does, if a restore has ended the node."""
-        if wait_until(lambda: not self.is_node_running(), timeout):
+        if poll_until(lambda: not self.is_node_running(), timeout):
             assert not IS_CONTROL and "the cluster was restored" in self.read_log(), (
                 f"{self.name} has exited for another reason"
             )
@@ -190,15 +189,6 @@ class Machine:
 
     def read_log(self) -> str:
         return (self.directory / "run/log").read_text(errors="replace")
-
-
-def wait_until(predicate: Callable[[], object], timeout: float, interval: float = 0.2) -> bool:
-    deadline = time.monotonic() + timeout
-    while not predicate():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(interval)
-    return True
 
 
 def run_in_parallel(function: Callable[[Machine], object], machines: list[Machine]) -> list[Any]:
@@ -230,7 +220,7 @@ def create_cluster(
             token, *settings, *(machine_settings or {}).get(index, []), **options
         )
         machine.start_node()
-        assert wait_until(lambda: len(machines[0].get_status().get("nodes", [])) > index, 40), (
+        assert poll_until(lambda: len(machines[0].get_status().get("nodes", [])) > index, 40), (
             f"{machine.name} did not join within 40 s"
         )
     run_in_parallel(Machine.wait_for_health, machines)

@@ -18,14 +18,12 @@ import time
 import traceback
 from pathlib import Path
 
-from local_cluster import LocalCluster, run_wutong, wait_until  # noqa: F401
+from harness import DISKLESS_CONTROLLERS, KIB, MIB  # noqa: F401
+from local_cluster import LocalCluster, poll_until, run_wutong, wait_until  # noqa: F401
 
-KIB, MIB = 1 << 10, 1 << 20
 PAGE_SIZE = 4096
 # The first data page of a disk of 128 to 512 MiB: after two superblocks and the journal.
 DATA_OFFSET = 2 * PAGE_SIZE + 16 * MIB
-# Nodes 0 to 2 are the controllers.
-DISKLESS_CONTROLLERS = {f"{index}:has_disk": False for index in range(3)}
 START_TIME = time.monotonic()
 
 
@@ -33,7 +31,7 @@ def print_step(*values):
     print(f"[{time.monotonic() - START_TIME:5.1f} s]", *values, flush=True)
 
 
-def call_with_timeout(timeout, function, *arguments):
+def call_in_new_thread(timeout, function, *arguments):
     """Raises TimeoutError after `timeout` seconds. The call ends when its cluster stops."""
     outcome = {}
 
@@ -51,16 +49,6 @@ def call_with_timeout(timeout, function, *arguments):
     if "error" in outcome:
         raise outcome["error"]
     return outcome["value"]
-
-
-def poll_condition(predicate, timeout):
-    """Returns whether `predicate` became true within `timeout` seconds."""
-    deadline = time.monotonic() + timeout
-    while not predicate():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.3)
-    return True
 
 
 def make_contents(name, size):
@@ -113,7 +101,7 @@ def overwrite_pages(disk_path, offset, size=PAGE_SIZE):
     os.close(descriptor)
 
 
-class Cluster(LocalCluster):
+class StorageCluster(LocalCluster):
     # After a timeout, the scenario's thread may resume during the clean-up.
     is_closed = False
 
@@ -208,7 +196,7 @@ class Environment(contextlib.ExitStack):
             disk.close_disk()
 
     def start_cluster(self, node_count, disk_size="256M", settings=None):
-        cluster = Cluster(
+        cluster = StorageCluster(
             self.directory / f"cluster{len(self.clusters)}",
             node_count,
             disk_size,
@@ -233,7 +221,7 @@ def run_scenario(scenario, timeout=210):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     with Environment() as environment:
         try:
-            is_promise_kept, expected, actual = call_with_timeout(timeout, scenario, environment)
+            is_promise_kept, expected, actual = call_in_new_thread(timeout, scenario, environment)
             exit_code = int(not is_promise_kept)
         except Exception as error:
             traceback.print_exc()
