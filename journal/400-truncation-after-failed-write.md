@@ -15,6 +15,6 @@ has a thread that waits for it under the inode lock.
 **Cost.** `io_submit` blocks until its requests are complete. An `ftruncate` to an outdated size fails with `EIO` if it comes from io_uring and the node may not read `/proc/TID/stack`,
 or follows a failed write where the call cannot be read.
 
-**Tests.** `tests/reproductions/data_failed_async_write_truncates_peer_data.py`, `tests/test_failed_writes.py`.
+**Tests.** `tests/reproductions/writes/data_failed_async_write_truncates_peer_data.py`, `tests/test_failed_writes.py`.
 `files_unsent_async_write_truncates_peer_data.py` and `changes_io_uring_ftruncate_fails_with_eio.py` show the faults of earlier versions.
 `test_untraceable_ftruncate_after_failed_write_takes_effect` is an expected failure.

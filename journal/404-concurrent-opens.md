@@ -8,4 +8,4 @@
 
 **Cost.** One synchronization per open of a file with outdated pages.
 
-**Test.** `tests/reproductions/core_concurrent_opens_read_old_pages.py`.
+**Test.** `tests/reproductions/mappings/core_concurrent_opens_read_old_pages.py`.

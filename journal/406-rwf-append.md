@@ -14,5 +14,5 @@ the call at all and the file is larger than the offset, the write gets `EINTR` a
 **Cost.** Both errors also hit a write without the flag. Most runtimes repeat a call after `EINTR`; C's stdio does not. If the file is smaller,
 an untraceable write goes to its offset and overwrites nothing: a node without privileges cannot lower the kernel's size, so each retry would fail.
 
-**Tests.** `tests/test_write_flags.py`, `tests/reproductions/known_k2_rwf_append_overwrites_peer.py`.
+**Tests.** `tests/test_write_flags.py`, `tests/reproductions/writes/known_k2_rwf_append_overwrites_peer.py`.
 The `EAGAIN`, the `EINTR` and the hole are expected failures in the former.

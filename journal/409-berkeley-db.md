@@ -9,4 +9,4 @@ it holds no file lock by which the node could notice.
 
 **Cost.** An environment works on one node at a time.
 
-**Test.** `tests/reproductions/known_k6_berkeley_db_loses_commits.py`.
+**Test.** `tests/reproductions/file_locks/known_k6_berkeley_db_loses_commits.py`.

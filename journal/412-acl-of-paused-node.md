@@ -6,4 +6,4 @@
 
 **Fix.** A reply with an ACL takes a slot in the watchdog's table. It costs no request.
 
-**Test.** `tests/reproductions/names_paused_node_returns_old_acl.py`.
+**Test.** `tests/reproductions/names/names_paused_node_returns_old_acl.py`.

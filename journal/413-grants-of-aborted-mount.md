@@ -8,4 +8,4 @@
 
 **Cost.** Peers wait for up to 1.2 s after an abort.
 
-**Test.** `tests/reproductions/control_aborted_mount_serves_stale_data.py`.
+**Test.** `tests/reproductions/mounts/control_aborted_mount_serves_stale_data.py`.

@@ -23,5 +23,5 @@ not trace, or of one of two requests of an `io_submit` for the same bytes. The n
 | Cached `O_RDWR` descriptors | `fuse_change_attributes` drops all pages at each new size, and a peer's write needs a drop too. |
 | Fail a read whose buffer is unknown after any drop | The node does not see the kernel's drops, nor the reads from other file systems. Reads into ordinary memory would fail too. |
 
-**Tests.** `tests/reproductions/data_read_into_mapping_is_lost.py`, and `tests/test_mapped_reads.py`, whose cases for another mount, an untraceable caller and io_uring are expected to fail.
+**Tests.** `tests/reproductions/mappings/data_read_into_mapping_is_lost.py`, and `tests/test_mapped_reads.py`, whose cases for another mount, an untraceable caller and io_uring are expected to fail.
 `pages_read_into_write_only_mapping_fails.py` covers the mapping without `PROT_READ`.

@@ -13,4 +13,4 @@ starts the attempt again.
 
 **Cost.** One read of `/proc` for each change in progress after the node has been delayed.
 
-**Test.** `tests/reproductions/data_killed_job_undoes_rerun_after_pause.py`, and `data_killed_async_writer_overwrites_rerun.py` for AIO.
+**Test.** `tests/reproductions/writes/data_killed_job_undoes_rerun_after_pause.py`, and `data_killed_async_writer_overwrites_rerun.py` for AIO.

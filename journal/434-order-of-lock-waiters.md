@@ -11,4 +11,4 @@
 **Cost.** An interrupted waiter can delay the next one by 50 ms for up to 15 s after its last request, instead of 10 s. No message changes.
 
 **Tests.** `FileLockFenceTest.WaitersKeepTheirOrderAcrossRepeatedQueries` and
-`tests/reproductions/control_file_lock_waiters_out_of_order.py`.
+`tests/reproductions/file_locks/control_file_lock_waiters_out_of_order.py`.

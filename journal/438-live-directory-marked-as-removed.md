@@ -11,4 +11,4 @@ fails with `EBUSY`, and changes nothing. Holding the name's lock from the lookup
 
 **Cost.** `EBUSY` if peers move a directory away from that name during both attempts. A [later fix](675-ebusy-for-unused-directories.md) limits that to a directory in use.
 
-**Tests.** `NameRetryTest.LastRemovalSucceedsOnlyIfLookedUpDirectoryIsRemoved` and `tests/reproductions/history_live_directory_appears_removed.py`.
+**Tests.** `NameRetryTest.LastRemovalSucceedsOnlyIfLookedUpDirectoryIsRemoved` and `tests/reproductions/names/history_live_directory_appears_removed.py`.

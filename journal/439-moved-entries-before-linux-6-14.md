@@ -13,4 +13,4 @@ not suffice, because a thread can be preempted between finding the entry and que
 **Cost.** On those kernels, a lookup of the new path no longer corrects `getcwd` and `..` for a process in a directory that a peer has moved.
 A [later fix](676-working-directories-before-linux-6-14.md) restores that.
 
-**Tests.** `NameRetryTest.MovedDirectoryGetsAliasIfKernelReadsNamesLate` and `tests/reproductions/names_old_directory_on_linux_6_1.py`.
+**Tests.** `NameRetryTest.MovedDirectoryGetsAliasIfKernelReadsNamesLate` and `tests/reproductions/names/names_old_directory_on_linux_6_1.py`.

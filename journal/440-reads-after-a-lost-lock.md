@@ -11,4 +11,4 @@ none, and can still return the pages that another descriptor has cached.
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/known_k13_lock_holder_reads_after_fence.py`.
+**Test.** `tests/reproductions/file_locks/known_k13_lock_holder_reads_after_fence.py`.

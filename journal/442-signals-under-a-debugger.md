@@ -10,4 +10,4 @@
 
 **Cost.** Only `SIGKILL` releases a stalled caller that is being traced.
 
-**Test.** `tests/reproductions/clients_debugger_interrupt_fails_call.py`.
+**Test.** `tests/reproductions/writes/clients_debugger_interrupt_fails_call.py`.

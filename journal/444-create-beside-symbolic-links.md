@@ -12,4 +12,4 @@ so an open whose mode denies its own access keeps the race.
 
 **Cost.** Such a create waits for a flush, and `inotify` reports no `IN_CREATE` for it.
 
-**Tests.** `NameRetryTest.RepeatedOpenCreatesItsFileInLookup` and `tests/reproductions/names_create_fails_with_estale.py`.
+**Tests.** `NameRetryTest.RepeatedOpenCreatesItsFileInLookup` and `tests/reproductions/names/names_create_fails_with_estale.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/clients_getlk_reports_old_lock_type.py`.
+**Test.** `tests/reproductions/file_locks/clients_getlk_reports_old_lock_type.py`.

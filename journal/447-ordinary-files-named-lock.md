@@ -11,4 +11,4 @@ again after a grant.
 
 **Cost.** A node that opens a new `MDB_NOSUBDIR` database just as a peer creates it waits until the peer closes it, instead of getting `ENOLCK`.
 
-**Test.** `tests/reproductions/studio_ordinary_lock_file_gets_enolck.py`.
+**Test.** `tests/reproductions/file_locks/studio_ordinary_lock_file_gets_enolck.py`.

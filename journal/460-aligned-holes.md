@@ -11,5 +11,5 @@ too.
 
 **Cost.** Sparse copies include up to 4 KiB of zeros at each end of a hole.
 
-**Tests.** `tests/reproductions/studio_sparse_archive_is_corrupt.py`, `tests/reproductions/studio_qemu_img_convert_drops_bytes.py`,
+**Tests.** `tests/reproductions/writes/studio_sparse_archive_is_corrupt.py`, `tests/reproductions/writes/studio_qemu_img_convert_drops_bytes.py`,
 `SparseFileTest.HolesAreAlignedToPages`.

@@ -12,4 +12,4 @@ entries. Colliding names that an earlier release stored are not renamed; repeate
 
 **Cost.** A random name is refused with a probability of 2^-62 per entry of its directory.
 
-**Tests.** `tests/reproductions/access_colliding_names_abort_node.py`, `tests/reproductions/access_colliding_names_missing_from_listing.py`.
+**Tests.** `tests/reproductions/names/access_colliding_names_abort_node.py`, `tests/reproductions/names/access_colliding_names_missing_from_listing.py`.

@@ -11,4 +11,4 @@ release left in its map pages.
 
 **Cost.** One in 384 such punches rewrites 1 MiB, and fails with `ENOSPC` on a full cluster.
 
-**Tests.** `tests/reproductions/data_hole_punches_abort_node.py`, `SparseFileTest.PunchesKeepTheExtentLimit`.
+**Tests.** `tests/reproductions/writes/data_hole_punches_abort_node.py`, `SparseFileTest.PunchesKeepTheExtentLimit`.

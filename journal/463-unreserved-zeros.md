@@ -11,4 +11,4 @@
 
 **Cost.** Such a window stays near the limit, so more of its commits rewrite it.
 
-**Tests.** `tests/reproductions/data_sparse_writes_take_reserved_space.py`, `SparseFileTest.RewriteStoresNoMoreZerosThanItsWritesReserved`.
+**Tests.** `tests/reproductions/space/data_sparse_writes_take_reserved_space.py`, `SparseFileTest.RewriteStoresNoMoreZerosThanItsWritesReserved`.

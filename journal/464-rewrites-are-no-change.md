@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Tests.** `tests/reproductions/history_peer_close_drops_fenced_writes.py`. The simulation's checker no longer counts a peer's flush as a conflicting
+**Tests.** `tests/reproductions/writes/history_peer_close_drops_fenced_writes.py`. The simulation's checker no longer counts a peer's flush as a conflicting
 change.

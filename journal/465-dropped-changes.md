@@ -12,5 +12,5 @@ and `fsync` of a read-only handle fail too. A dropped create counts for its dire
 
 **Cost.** A file that has lost writes cannot be renamed or linked until its writer closes it.
 
-**Tests.** `tests/reproductions/data_rename_publishes_dropped_writes.py`, `tests/reproductions/leads_fsync_succeeds_after_dropped_changes.py`,
+**Tests.** `tests/reproductions/writes/data_rename_publishes_dropped_writes.py`, `tests/reproductions/writes/leads_fsync_succeeds_after_dropped_changes.py`,
 `DurabilityPointTest.Dropped*`.

@@ -11,5 +11,5 @@ one replica.
 
 **Cost.** A second log flush when an open, written file is renamed or linked.
 
-**Tests.** `tests/reproductions/data_exchange_publishes_empty_file.py`, `tests/reproductions/data_rename_returns_with_one_replica.py`,
-`tests/reproductions/history_rename_leaves_one_replica.py`, `DurabilityPointTest.LinkAndExchangeStoreTheDataOfOpenFiles`, `LostReplicaTest`.
+**Tests.** `tests/reproductions/writes/data_exchange_publishes_empty_file.py`, `tests/reproductions/writes/data_rename_returns_with_one_replica.py`,
+`tests/reproductions/writes/history_rename_leaves_one_replica.py`, `DurabilityPointTest.LinkAndExchangeStoreTheDataOfOpenFiles`, `LostReplicaTest`.

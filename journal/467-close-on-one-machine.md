@@ -12,5 +12,5 @@ requires as many domains as a new write would reach, up to `replica_count`.
 
 **Cost.** After a fault, up to three more records per flush, and the lock of the directory. With three replicas, the loss of one now causes a rewrite.
 
-**Tests.** `tests/reproductions/storage_close_of_small_file_on_one_machine.py`, `tests/reproductions/storage_close_on_two_disks_of_one_node.py`,
+**Tests.** `tests/reproductions/writes/storage_close_of_small_file_on_one_machine.py`, `tests/reproductions/writes/storage_close_on_two_disks_of_one_node.py`,
 `LostReplicaTest`.

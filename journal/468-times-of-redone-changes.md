@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Tests.** `tests/reproductions/studio_pause_hides_change_from_backup.py`, `tests/reproductions/studio_pause_changes_bytes_under_same_times.py`,
+**Tests.** `tests/reproductions/writes/studio_pause_hides_change_from_backup.py`, `tests/reproductions/writes/studio_pause_changes_bytes_under_same_times.py`,
 `DurabilityPointTest.RedoneWriteHasLaterTimesThanAPeerSaw`.

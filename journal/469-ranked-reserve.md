@@ -15,4 +15,4 @@ that disk. A change that frees nothing fails with `ENOSPC` while an incomplete r
 **Cost.** `chmod`, `utimes`, `link` and `rename` can fail on a full, degraded cluster. Disks that an earlier release has already filled to 103% still
 need `disk add`.
 
-**Tests.** `tests/reproductions/storage_substitute_fills_reserve.py`, `tests/reproductions/storage_full_cluster_log_deadlock.py`.
+**Tests.** `tests/reproductions/space/storage_substitute_fills_reserve.py`, `tests/reproductions/space/storage_full_cluster_log_deadlock.py`.

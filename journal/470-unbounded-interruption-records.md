@@ -11,4 +11,4 @@ waits for space. The files keep their marks in its log meanwhile.
 
 **Cost.** In that state, `wutong interrupted` counts further files without naming them.
 
-**Tests.** `tests/reproductions/access_interrupted_records_hang_full_cluster.py`.
+**Tests.** `tests/reproductions/space/access_interrupted_records_hang_full_cluster.py`.

@@ -13,4 +13,4 @@ merge starts from the highest floor.
 **Cost.** If that substitute is later merged with an old disk, the deleted data blocks return as unreferenced ones, which `fsck` reports. Tombstones
 of inodes and entries are [compacted](690-deletion-on-a-full-substitute.md) instead.
 
-**Tests.** `tests/reproductions/leads_deletion_fails_substitute_disk.py`.
+**Tests.** `tests/reproductions/disks/leads_deletion_fails_substitute_disk.py`.

@@ -12,6 +12,6 @@ A refresh of the kernel's copy that is already running keeps the old count until
 
 **Cost.** None.
 
-**Tests.** `tests/reproductions/scale_linked_file_has_zero_links.py`.
+**Tests.** `tests/reproductions/names/scale_linked_file_has_zero_links.py`.
 
 A rarer race needed [a second fix](672-cpu-time-is-no-proof.md).

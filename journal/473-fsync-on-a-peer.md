@@ -11,4 +11,4 @@ rewrite, and would miss a loss after the release.
 
 **Cost.** A new method, at feature level 2. In a degraded cluster, `fsync` needs a query of the lock master and waits for those nodes.
 
-**Tests.** `LostReplicaTest`, `tests/reproductions/data_rename_returns_with_one_replica.py` with `--peer-fsync`, and `files_peer_fsync_returns_with_one_replica.py`.
+**Tests.** `LostReplicaTest`, `tests/reproductions/writes/data_rename_returns_with_one_replica.py` with `--peer-fsync`, and `files_peer_fsync_returns_with_one_replica.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Tests.** `tests/reproductions/leads_many_dirty_files_exceed_5s.py`.
+**Tests.** `tests/reproductions/writes/leads_many_dirty_files_exceed_5s.py`.

@@ -11,4 +11,4 @@ listing could show its absence.
 
 **Cost.** None.
 
-**Tests.** `tests/reproductions/leads_open_file_keeps_rejoined_node_stalled.py`.
+**Tests.** `tests/reproductions/writes/leads_open_file_keeps_rejoined_node_stalled.py`.

@@ -13,4 +13,4 @@ all groups are writable.
 
 **Cost.** On very slow disks, `ENOSPC` comes later.
 
-**Tests.** `tests/reproductions/data_truncated_unlinked_file_keeps_space.py`. No test shows the two timeouts.
+**Tests.** `tests/reproductions/space/data_truncated_unlinked_file_keeps_space.py`. No test shows the two timeouts.

@@ -10,4 +10,4 @@
 
 **Cost.** With a disk offline, a nearly full cluster runs more surveys. Data that was buffered before the fence can still lack space.
 
-**Tests.** `tests/reproductions/known_k23_close_fails_when_large_disk_is_down.py`.
+**Tests.** `tests/reproductions/space/known_k23_close_fails_when_large_disk_is_down.py`.

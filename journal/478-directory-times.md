@@ -15,5 +15,5 @@ A [second fix](670-explicit-directory-time.md) was needed for `cp -a`.
 
 **Cost.** One message per writer when such a directory is opened.
 
-**Tests.** `tests/reproductions/names_copy_loses_directory_mtime.py`, `tests/reproductions/scale_tar_fails_after_many_writers.py`,
-`tests/reproductions/known_k28_directory_time_decreases.py`.
+**Tests.** `tests/reproductions/names/names_copy_loses_directory_mtime.py`, `tests/reproductions/names/scale_tar_fails_after_many_writers.py`,
+`tests/reproductions/names/known_k28_directory_time_decreases.py`.

@@ -11,4 +11,4 @@ between.
 
 **Cost.** One log flush per such create, and one for each attribute change that used to share its record, as in `tar` and `cp -a`.
 
-**Tests.** `tests/reproductions/history_exclusive_create_has_two_winners.py`, `DurabilityPointTest.ExclusiveCreateHasOneWinnerAcrossAFence`.
+**Tests.** `tests/reproductions/names/history_exclusive_create_has_two_winners.py`, `DurabilityPointTest.ExclusiveCreateHasOneWinnerAcrossAFence`.

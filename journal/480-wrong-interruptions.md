@@ -13,5 +13,5 @@ directory. [Mappings](658-killed-writer-with-a-mapping.md) and [rewrites](664-re
 
 **Cost.** None.
 
-**Tests.** `tests/reproductions/studio_clean_image_listed_as_interrupted.py`, `tests/reproductions/studio_complete_output_listed_as_interrupted.py`,
-`tests/reproductions/access_queries_reveal_private_names.py`.
+**Tests.** `tests/reproductions/writes/studio_clean_image_listed_as_interrupted.py`, `tests/reproductions/writes/studio_complete_output_listed_as_interrupted.py`,
+`tests/reproductions/commands/access_queries_reveal_private_names.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/reproductions/operator_accept_loss_fails_after_repair_fills_disks.py`.
+**Tests.** `tests/reproductions/disks/operator_accept_loss_fails_after_repair_fills_disks.py`.

@@ -11,4 +11,4 @@ node's lease has expired. An unlimited time would withhold the space of a dead m
 
 **Cost.** Up to that much less free space for 10 minutes after a machine fails. Two extensions of survey messages.
 
-**Tests.** `tests/reproductions/leads_fence_gives_away_reserved_space.py`. `FullClusterTest.BufferedDataIsStoredAfterALongFence` is an expected failure.
+**Tests.** `tests/reproductions/space/leads_fence_gives_away_reserved_space.py`. `FullClusterTest.BufferedDataIsStoredAfterALongFence` is an expected failure.

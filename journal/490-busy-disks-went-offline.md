@@ -15,4 +15,4 @@ So a device also counts as stalled if it works off a backlog at under 3.2 MiB/s 
 
 **Cost.** The device's queue depth per kind fell from 256 to 64.
 
-**Tests.** `tests/reproductions/storage_busy_disks_go_offline.py`, and `SlowDiskTest` in `store_test`.
+**Tests.** `tests/reproductions/disks/storage_busy_disks_go_offline.py`, and `SlowDiskTest` in `store_test`.

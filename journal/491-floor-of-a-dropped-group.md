@@ -11,4 +11,4 @@ A floor that the earlier program has left is dropped at the disk's next attachme
 
 **Cost.** None.
 
-**Tests.** `tests/reproductions/leads_dropped_group_floor_erases_group.py`, and `SlowDiskTest.DroppedGroupKeepsNoFloor`.
+**Tests.** `tests/reproductions/disks/leads_dropped_group_floor_erases_group.py`, and `SlowDiskTest.DroppedGroupKeepsNoFloor`.

@@ -12,5 +12,5 @@ A stalled read that has not failed is no damage. After an attachment, scrub star
 
 **Cost.** One more task for each read of the device.
 
-**Tests.** `tests/reproductions/storage_slow_bad_sector_never_repaired.py`, `SlowDiskTest.CancelledReadOfBadSectorIsRecordedAndNotRepeated`
+**Tests.** `tests/reproductions/disks/storage_slow_bad_sector_never_repaired.py`, `SlowDiskTest.CancelledReadOfBadSectorIsRecordedAndNotRepeated`
 and `DamageTest.SlowBadSectorIsRepairedAfterTheDiskReturns`.

@@ -10,4 +10,4 @@ A smaller file fails the disk.
 
 **Cost.** One `statx` of cached attributes for each write.
 
-**Test.** `tests/reproductions/storage_truncated_disk_stays_healthy.py`.
+**Test.** `tests/reproductions/disks/storage_truncated_disk_stays_healthy.py`.

@@ -10,4 +10,4 @@ disk's copy of it is right. If a past member that would drop its copy is offline
 
 **Cost.** Such a group stays degraded until that node returns or is removed, or the file is deleted. The node's log says so.
 
-**Tests.** `tests/reproductions/storage_substitute_copy_dropped.py`, and `RandomDamageTest`, which mixes damage to one disk with crashes of all nodes.
+**Tests.** `tests/reproductions/disks/storage_substitute_copy_dropped.py`, and `RandomDamageTest`, which mixes damage to one disk with crashes of all nodes.

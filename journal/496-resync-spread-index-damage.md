@@ -15,4 +15,4 @@ Like the refill during a merge, it does not ask for a verified disk. A wrong res
 
 **Cost.** If the offline disk never returns, the group stays degraded until its node is removed. Nodes of the earlier release refuse to be such a source, so that resync waits for their upgrade.
 
-**Tests.** `tests/reproductions/storage_resync_spreads_index_damage.py`, and `RandomDamageTest`.
+**Tests.** `tests/reproductions/disks/storage_resync_spreads_index_damage.py`, and `RandomDamageTest`.

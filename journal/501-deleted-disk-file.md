@@ -9,4 +9,4 @@ Health is `degraded` while it has replicas, `status` shows `DISK_DELETED`, and `
 
 **Cost.** None. The declaration uses an existing field.
 
-**Test.** `tests/reproductions/operator_deleted_disk_file_stays_healthy.py`.
+**Test.** `tests/reproductions/disks/operator_deleted_disk_file_stays_healthy.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** On a disk that is really too small, each attempt lists the whole difference.
 
-**Test.** `tests/reproductions/storage_resync_stuck_on_stale_blocks.py`.
+**Test.** `tests/reproductions/disks/storage_resync_stuck_on_stale_blocks.py`.

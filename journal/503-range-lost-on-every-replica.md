@@ -17,4 +17,4 @@ refuses a range that may hold one, and names the log to give up.
 **Cost.** Extensions of `DiskStatus`, `DiskSummary`, `GroupRecord` and `Finding`, and a method and a map change at feature level 2. Lost counters cost the group half of its remaining numbers.
 
 **Tests.** `DamageTest.ComparisonContinuesAfterALeafThatEveryReplicaHasLost`, `OverlappingLostRangesCostOnlyTheirIntersection`, `LostRangeTest`,
-`tests/reproductions/known_k11_damaged_index_stops_repair.py`.
+`tests/reproductions/disks/known_k11_damaged_index_stops_repair.py`.

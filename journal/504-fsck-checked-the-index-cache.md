@@ -8,4 +8,4 @@
 
 **Cost.** `fsck --data` reads the whole index twice. An extension of `ScanBlocksRequest`, which the earlier release ignores.
 
-**Test.** `tests/reproductions/package_fsck_checks_cache_instead_of_disk.py`.
+**Test.** `tests/reproductions/commands/package_fsck_checks_cache_instead_of_disk.py`.

@@ -14,4 +14,4 @@ node asks to join, no map is restored or verified by timeout. A restore also wai
 
 **Cost.** A takeover waits for ever if no node has a map. `MAP_MISSING` says so.
 
-**Tests.** `MapHistoryTest.EmptyStoreFormsNoClusterOnDisksWithData`, `tests/reproductions/control_takeover_forms_empty_cluster.py`, `tests/reproductions/control_takeover_segfault_on_kept_disk.py`, `tests/reproductions/operator_take_over_forms_new_cluster_over_data.py`, `tests/reproductions/operator_take_over_segfaults.py`, `tests/reproductions/operator_take_over_restores_stale_map.py`.
+**Tests.** `MapHistoryTest.EmptyStoreFormsNoClusterOnDisksWithData`, `tests/reproductions/restores/control_takeover_forms_empty_cluster.py`, `tests/reproductions/restores/control_takeover_segfault_on_kept_disk.py`, `tests/reproductions/restores/operator_take_over_forms_new_cluster_over_data.py`, `tests/reproductions/restores/operator_take_over_segfaults.py`, `tests/reproductions/restores/operator_take_over_restores_stale_map.py`.

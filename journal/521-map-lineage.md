@@ -27,4 +27,4 @@ These cases remain:
 
 **Cost.** The map has a new field of up to 4 KiB, which is sent once per term. Some takeovers stall until an operator acts, even if the other history wrote nothing.
 
-**Tests.** `MapHistoryTest`, `tests/reproductions/known_k16_takeover_loses_log.py`, `tests/reproductions/known_k17_takeover_leaves_second_cluster.py`, `tests/reproductions/operator_workstation_corrupts_restored_cluster.py`.
+**Tests.** `MapHistoryTest`, `tests/reproductions/restores/known_k16_takeover_loses_log.py`, `tests/reproductions/restores/known_k17_takeover_leaves_second_cluster.py`, `tests/reproductions/restores/operator_workstation_corrupts_restored_cluster.py`.

@@ -11,4 +11,4 @@ copies are dropped. A cluster that lacks the domains for a better placement gets
 
 **Cost.** `node wait` waits while replicas move apart, and fails if they cannot. The status has new fields.
 
-**Tests.** `tests/reproductions/storage_health_ok_in_one_rack.py`, `tests/reproductions/operator_health_ok_with_both_replicas_in_one_rack.py`, `tests/reproductions/operator_drained_node_stalls_all_writes.py`.
+**Tests.** `tests/reproductions/disks/storage_health_ok_in_one_rack.py`, `tests/reproductions/disks/operator_health_ok_with_both_replicas_in_one_rack.py`, `tests/reproductions/disks/operator_drained_node_stalls_all_writes.py`.

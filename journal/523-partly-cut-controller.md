@@ -12,4 +12,4 @@ receives nothing searches for ever, and each new term restarts the timers of mer
 
 **Cost.** Up to one term change per standby before nodes with a one-way fault are fenced. `WatchMapRequest` has a new field. A single node that cannot reach the active controller is still fenced.
 
-**Tests.** `PartialPartitionTest`, `tests/reproductions/control_partly_cut_controller_stalls_cluster.py`, `tests/reproductions/control_unreachable_standby_keeps_term.py`.
+**Tests.** `PartialPartitionTest`, `tests/reproductions/controllers/control_partly_cut_controller_stalls_cluster.py`, `tests/reproductions/controllers/control_unreachable_standby_keeps_term.py`.

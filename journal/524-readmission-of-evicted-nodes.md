@@ -13,4 +13,4 @@ wait for an evicted node. That is safe because it skips only the wait that ends 
 
 **Cost.** A few probes per report. `HeartbeatResponse` has a new field.
 
-**Tests.** `PartialPartitionTest.EvictsFaultyNodeThatCallsOnlyOnePeer`, `tests/reproductions/control_one_way_cut_stalls_cluster_90s.py`, `tests/reproductions/control_blocked_new_connections_stall_peers.py`.
+**Tests.** `PartialPartitionTest.EvictsFaultyNodeThatCallsOnlyOnePeer`, `tests/reproductions/controllers/control_one_way_cut_stalls_cluster_90s.py`, `tests/reproductions/controllers/control_blocked_new_connections_stall_peers.py`.

@@ -11,4 +11,4 @@ progress, the supervisor kills the member, waits for an election, and restarts i
 
 **Cost.** One more small write per second. A leader whose every write takes over 1 s is restarted.
 
-**Tests.** `EtcdSupervisorTest.HungMemberRestartsWithItsData`, `tests/reproductions/control_etcd_leader_mtu_stops_cluster.py`, `tests/reproductions/control_hung_etcd_counts_as_voting.py`.
+**Tests.** `EtcdSupervisorTest.HungMemberRestartsWithItsData`, `tests/reproductions/controllers/control_etcd_leader_mtu_stops_cluster.py`, `tests/reproductions/controllers/control_hung_etcd_counts_as_voting.py`.

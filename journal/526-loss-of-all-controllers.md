@@ -13,4 +13,4 @@ No trust is added: every node of the keyring can already read and write all bloc
 
 **Cost.** None.
 
-**Tests.** `tests/reproductions/operator_loss_of_all_controllers_is_permanent.py`, `tests/test_takeover.py`.
+**Tests.** `tests/reproductions/restores/operator_loss_of_all_controllers_is_permanent.py`, `tests/test_takeover.py`.

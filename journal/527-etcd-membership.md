@@ -12,4 +12,4 @@ Members are not removed automatically, because an old map names too few controll
 
 **Cost.** The status has a new field.
 
-**Tests.** `tests/reproductions/operator_reimaged_controllers_lose_quorum.py`, `tests/reproductions/operator_two_controllers_give_no_majority_warning.py`, `tests/reproductions/operator_node_remove_deletes_successor_from_etcd.py`.
+**Tests.** `tests/reproductions/restores/operator_reimaged_controllers_lose_quorum.py`, `tests/reproductions/controllers/operator_two_controllers_give_no_majority_warning.py`, `tests/reproductions/controllers/operator_node_remove_deletes_successor_from_etcd.py`.

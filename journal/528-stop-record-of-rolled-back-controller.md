@@ -14,4 +14,4 @@ The opposite complaint cannot be fixed: with C down, an orderly restart of A nee
 
 **Cost.** If two controllers with disks are down together, the first that returns can need `trust-disk`. `VoterReport` has a new field.
 
-**Tests.** `VoterAdmissionTest.StopRecordNeedsEvidenceAgainstLaterWrites`, `tests/reproductions/known_k16_rolled_back_controller_is_admitted.py`. `tests/reproductions/control_orderly_restart_needs_trust_disk.py` shows the open case.
+**Tests.** `VoterAdmissionTest.StopRecordNeedsEvidenceAgainstLaterWrites`, `tests/reproductions/restores/known_k16_rolled_back_controller_is_admitted.py`. `tests/reproductions/controllers/control_orderly_restart_needs_trust_disk.py` shows the open case.

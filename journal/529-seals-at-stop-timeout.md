@@ -10,4 +10,4 @@
 
 **Cost.** A stop can take 5 s longer.
 
-**Tests.** `tests/reproductions/control_planned_shutdown_needs_every_node.py`.
+**Tests.** `tests/reproductions/controllers/control_planned_shutdown_needs_every_node.py`.

@@ -11,4 +11,4 @@ If it was promoted just before the power loss, the others start as they would be
 
 **Cost.** A marked member whose vote is needed for a majority waits for `trust-disk`.
 
-**Tests.** `tests/reproductions/control_power_loss_with_learner_never_recovers.py`.
+**Tests.** `tests/reproductions/controllers/control_power_loss_with_learner_never_recovers.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/reproductions/control_deposed_controller_blocks_rejoin.py`.
+**Tests.** `tests/reproductions/controllers/control_deposed_controller_blocks_rejoin.py`.

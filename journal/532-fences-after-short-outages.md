@@ -11,4 +11,4 @@ and outages of 1.9 s still fenced nodes. A probe counts only if it starts and en
 
 **Cost.** Each node opens a further connection to a controller that has been silent for 2.7 s.
 
-**Tests.** `PeerCallTest.*IsolatedForUnderTwoSeconds*`, `tests/reproductions/control_short_outage_fences_node.py`, `tests/reproductions/history_short_outage_fences_node.py`, `tests/reproductions/control_switch_outage_evicts_healthy_node.py`.
+**Tests.** `PeerCallTest.*IsolatedForUnderTwoSeconds*`, `tests/reproductions/controllers/control_short_outage_fences_node.py`, `tests/reproductions/controllers/history_short_outage_fences_node.py`, `tests/reproductions/controllers/control_switch_outage_evicts_healthy_node.py`.

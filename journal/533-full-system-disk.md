@@ -12,4 +12,4 @@ Continuing after a failed save was rejected, because a takeover on that node wou
 **Cost.** Two new files, which earlier releases ignore; after a downgrade they have only the background save.
 A read-only system disk, or a full one with a copy-on-write file system, still takes the node offline.
 
-**Tests.** `tests/reproductions/control_full_system_disk_takes_controller_down.py`.
+**Tests.** `tests/reproductions/controllers/control_full_system_disk_takes_controller_down.py`.

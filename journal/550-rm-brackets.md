@@ -11,4 +11,4 @@ option that takes paths is a list.
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/access_rm_deletes_unnamed_directory.py`.
+**Test.** `tests/reproductions/commands/access_rm_deletes_unnamed_directory.py`.

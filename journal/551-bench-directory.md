@@ -10,4 +10,4 @@
 
 **Cost.** A run cannot reuse the seed of one that kept its files.
 
-**Test.** `tests/reproductions/access_bench_deletes_existing_directory.py`.
+**Test.** `tests/reproductions/commands/access_bench_deletes_existing_directory.py`.

@@ -14,4 +14,4 @@ upgrade showed that a bind mount then left the real mount dead (`tools_upgrade_l
 
 **Cost.** One small file.
 
-**Test.** `tests/reproductions/access_restart_mounts_root_over_bind_mount.py`, and `tests/test_mount_selection.py`.
+**Test.** `tests/reproductions/mounts/access_restart_mounts_root_over_bind_mount.py`, and `tests/test_mount_selection.py`.

@@ -15,4 +15,4 @@ the node's own.
 **Cost.** With several nodes on one machine, a query by a path below a stalled mount point stalls; the mount point
 itself still answers.
 
-**Test.** `tests/reproductions/access_commands_select_wrong_mount.py`, and `tests/test_mount_selection.py`.
+**Test.** `tests/reproductions/commands/access_commands_select_wrong_mount.py`, and `tests/test_mount_selection.py`.

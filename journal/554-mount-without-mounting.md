@@ -12,4 +12,4 @@ checks the table itself.
 
 **Cost.** Programs that still use the detached mount get `ENOTCONN`.
 
-**Test.** `tests/reproductions/operator_mount_succeeds_without_mounting.py`.
+**Test.** `tests/reproductions/mounts/operator_mount_succeeds_without_mounting.py`.

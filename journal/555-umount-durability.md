@@ -12,4 +12,4 @@ and keeps its other assertions.
 
 **Cost.** The command takes as long as the flush, and at most 25 s.
 
-**Test.** `tests/reproductions/operator_umount_is_not_durable.py`.
+**Test.** `tests/reproductions/mounts/operator_umount_is_not_durable.py`.

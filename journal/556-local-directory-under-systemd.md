@@ -13,5 +13,5 @@ the machine's own node. The man page has the manual's fstab line.
 
 **Cost.** After a plain `umount`, `rmdir` of the mount point needs `chattr -i`. Local clusters do not set the attribute.
 
-**Test.** `tests/reproductions/package_shutdown_exposes_local_directory.py`,
-`tests/reproductions/known_k8_man_page_fstab_loses_files.py`.
+**Test.** `tests/reproductions/packaging/package_shutdown_exposes_local_directory.py`,
+`tests/reproductions/packaging/known_k8_man_page_fstab_loses_files.py`.

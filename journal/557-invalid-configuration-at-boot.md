@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/known_k8_invalid_config_exposes_local_directory.py`.
+**Test.** `tests/reproductions/mounts/known_k8_invalid_config_exposes_local_directory.py`.

@@ -13,4 +13,4 @@ reservation only makes the directory immutable, and a node with `mount_point` fa
 
 **Cost.** Such a node does not serve its disks until the parent is mounted.
 
-**Test.** `tests/reproductions/package_boot_mounts_beneath_parent_mount.py`, and `MountTableTest`.
+**Test.** `tests/reproductions/packaging/package_boot_mounts_beneath_parent_mount.py`, and `MountTableTest`.

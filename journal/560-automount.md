@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/package_automount_evicts_node.sh`.
+**Test.** `tests/reproductions/packaging/package_automount_evicts_node.sh`.

@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/operator_disk_under_mount_point_hangs_start.py`.
+**Test.** `tests/reproductions/mounts/operator_disk_under_mount_point_hangs_start.py`.

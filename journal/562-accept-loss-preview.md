@@ -11,4 +11,4 @@ during the scan. After two minutes it fails.
 
 **Cost.** The command can wait for the merge delay of 30 s.
 
-**Test.** `tests/reproductions/operator_dry_run_omits_files_that_are_deleted.py`.
+**Test.** `tests/reproductions/disks/operator_dry_run_omits_files_that_are_deleted.py`.

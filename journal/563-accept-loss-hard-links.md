@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `GroupLossTest.*EveryHardLink*` and `tests/reproductions/operator_accept_loss_omits_hard_links.py`.
+**Tests.** `GroupLossTest.*EveryHardLink*` and `tests/reproductions/disks/operator_accept_loss_omits_hard_links.py`.

@@ -11,4 +11,4 @@ their group.
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/leads_accept_loss_drops_intact_log.py`.
+**Test.** `tests/reproductions/disks/leads_accept_loss_drops_intact_log.py`.

@@ -11,4 +11,4 @@ that attempt.
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/leads_accept_loss_aborts_recoverer.py`.
+**Test.** `tests/reproductions/disks/leads_accept_loss_aborts_recoverer.py`.

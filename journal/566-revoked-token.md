@@ -13,4 +13,4 @@ unless each is a controller's key in the committed keyring.
 **Cost.** One added field of `KeyRegistration`; the check needs both controllers to be upgraded. A join that races with
 a controller's removal must be repeated.
 
-**Test.** `tests/reproductions/access_revoked_token_registers_key.py`.
+**Test.** `tests/reproductions/commands/access_revoked_token_registers_key.py`.

@@ -12,4 +12,4 @@ an error that names the cause.
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/access_abandoned_queries_lock_out_root.py`.
+**Test.** `tests/reproductions/commands/access_abandoned_queries_lock_out_root.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more file in the runtime directory.
 
-**Test.** `tests/reproductions/access_user_lock_prevents_restart.py`.
+**Test.** `tests/reproductions/commands/access_user_lock_prevents_restart.py`.

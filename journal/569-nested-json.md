@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/access_nested_json_crashes_node.py`.
+**Test.** `tests/reproductions/commands/access_nested_json_crashes_node.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** `node run` outlasts its terminal.
 
-**Test.** `tests/reproductions/package_sighup_is_never_restarted.py`.
+**Test.** `tests/reproductions/packaging/package_sighup_is_never_restarted.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a node starts only after a `chown`.
 
-**Test.** `tests/reproductions/access_credentials_of_another_owner_accepted.py`.
+**Test.** `tests/reproductions/commands/access_credentials_of_another_owner_accepted.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One read for each `..`.
 
-**Test.** `tests/reproductions/access_info_exceeds_memory_budget.py`.
+**Test.** `tests/reproductions/commands/access_info_exceeds_memory_budget.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a batch is slower.
 
-**Test.** `tests/reproductions/access_rm_unlinks_mounted_file.py`.
+**Test.** `tests/reproductions/commands/access_rm_unlinks_mounted_file.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None at the default rate.
 
-**Test.** `tests/reproductions/access_rm_exceeds_low_rate.py`.
+**Test.** `tests/reproductions/commands/access_rm_exceeds_low_rate.py`.

@@ -12,4 +12,4 @@ sorted.
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/package_fsck_lost_block_has_no_path.py`.
+**Test.** `tests/reproductions/commands/package_fsck_lost_block_has_no_path.py`.

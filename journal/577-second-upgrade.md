@@ -12,4 +12,4 @@ revocations still apply.
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/operator_second_upgrade_never_forms_cluster.py`.
+**Test.** `tests/reproductions/packaging/operator_second_upgrade_never_forms_cluster.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a node needs `node rekey` if it loses that directory.
 
-**Test.** `tests/reproductions/operator_upgrade_loses_keys_of_shared_credentials_file.py`.
+**Test.** `tests/reproductions/packaging/operator_upgrade_loses_keys_of_shared_credentials_file.py`.

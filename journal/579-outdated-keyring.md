@@ -12,4 +12,4 @@ it so before its first join, it exits and names `wutong node rekey`.
 
 **Cost.** One more value of a handshake's refusal, which older nodes read as an invalid handshake.
 
-**Test.** `tests/reproductions/access_node_cannot_rejoin_after_controller_rekeys.py`.
+**Test.** `tests/reproductions/commands/access_node_cannot_rejoin_after_controller_rekeys.py`.

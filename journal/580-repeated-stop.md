@@ -12,4 +12,4 @@ stop` exits with 1 if it remains.
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/operator_repeated_stop_drops_writes.py`.
+**Test.** `tests/reproductions/commands/operator_repeated_stop_drops_writes.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/operator_accept_loss_fails_beside_lost_found_link.py`.
+**Test.** `tests/reproductions/disks/operator_accept_loss_fails_beside_lost_found_link.py`.

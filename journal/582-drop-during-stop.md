@@ -11,4 +11,4 @@ node dropped its writes.
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/tools_stop_succeeds_after_dropping_writes.py`.
+**Test.** `tests/reproductions/commands/tools_stop_succeeds_after_dropping_writes.py`.

@@ -13,4 +13,4 @@ file while the old one held its page.
 **Cost.** None.
 
 **Test.** `tests/reproductions/tools_unprivileged_node_never_starts.py`,
-`tests/reproductions/tools_full_runtime_directory_prevents_restart.py`.
+`tests/reproductions/commands/tools_full_runtime_directory_prevents_restart.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** That wait, for a stop with dirty mappings during an outage.
 
-**Test.** `tests/reproductions/tools_stop_and_umount_drop_mapped_stores.py`.
+**Test.** `tests/reproductions/mounts/tools_stop_and_umount_drop_mapped_stores.py`.

@@ -13,4 +13,4 @@ cluster that has had a loss.
 
 **Cost.** One appended field in the inode, and up to three more scans in each of the command's two phases. Until the move, [reads fail](692-old-contents-during-accept-loss.md).
 
-**Test.** `RollbackTest.FileFromAStaleReplicaMovesToLostAndFoundOnce`, `tests/reproductions/known_k10_accept_loss_keeps_old_contents.py`.
+**Test.** `RollbackTest.FileFromAStaleReplicaMovesToLostAndFoundOnce`, `tests/reproductions/disks/known_k10_accept_loss_keeps_old_contents.py`.

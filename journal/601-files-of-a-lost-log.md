@@ -14,4 +14,4 @@ stay in place, because most are intact. `GroupLossTest` again excuses no path.
 **Cost.** The command takes 6 s longer. The list is a superset: about 2/N of all files when 2 of N storage nodes fail together. The map has one
 appended field, the lost logs.
 
-**Test.** `RollbackTest.EveryFileThatALostLogRevertsIsListed`, `tests/reproductions/known_k10_accept_loss_omits_reverted_files.py`.
+**Test.** `RollbackTest.EveryFileThatALostLogRevertsIsListed`, `tests/reproductions/disks/known_k10_accept_loss_omits_reverted_files.py`.

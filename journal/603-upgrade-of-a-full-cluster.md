@@ -14,4 +14,4 @@ lost to 0.1.
 delay it until they start or are removed. The mount is dead meanwhile. One new method, which only unconverted nodes serve. A cluster of `wutong local`
 separates its credentials earlier and skips the check; its disks are files, which can be enlarged.
 
-**Test.** `tests/test_upgrade_barrier.py`, `tests/reproductions/operator_upgrade_of_full_cluster_starts_neither_release.py`.
+**Test.** `tests/test_upgrade_barrier.py`, `tests/reproductions/packaging/operator_upgrade_of_full_cluster_starts_neither_release.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Those calls, until each such node has started or been removed.
 
-**Test.** `tests/reproductions/operator_late_upgraded_node_never_joins.py`.
+**Test.** `tests/reproductions/packaging/operator_late_upgraded_node_never_joins.py`.

@@ -13,4 +13,4 @@ add a hop to each commit.
 **Cost.** A client with a key reconnects if it pauses early in a connection. etcd does not return the memory at once: the reproduction's 533 MiB were
 still resident after 60 s. Where `pidfd_getfd` is forbidden, nothing is closed.
 
-**Test.** `tests/reproductions/access_etcd_keeps_unauthenticated_connections.py`.
+**Test.** `tests/reproductions/commands/access_etcd_keeps_unauthenticated_connections.py`.

@@ -11,4 +11,4 @@ unit file that names the mount. Without the reservation, other services would se
 
 **Cost.** One `grep` of the unit files at each reload, on machines with such an entry.
 
-**Test.** `tests/test_generator.py`, `tests/reproductions/package_fstab_users_not_ordered_with_node.py`.
+**Test.** `tests/test_generator.py`, `tests/reproductions/packaging/package_fstab_users_not_ordered_with_node.py`.

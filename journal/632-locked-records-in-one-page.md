@@ -9,4 +9,4 @@ only those that differ. It is still refused if a peer has given one of them anot
 
 **Cost.** Up to 4 MiB, for the 1,024 most recently locked pages. A lock reads its boundary page once if the kernel has cached it.
 
-**Tests.** `tests/reproductions/known_k24_locked_stores_to_one_page_fail.py` and `page_checksums_test.cc`.
+**Tests.** `tests/reproductions/mappings/known_k24_locked_stores_to_one_page_fail.py` and `page_checksums_test.cc`.

@@ -14,4 +14,4 @@ The report of a crash waits for the drop, for about 0.2 s per cached GiB.
 **What remains.** On a paused node, `invalidate_inode_pages2_range` stops at a file's first page that is dirty or being filled, so its later pages stay.
 An aborted connection takes no notification. That includes the files that a stopping node has not reached within 0.2 s.
 
-**Tests.** `tests/reproductions/known_k13_stale_pages_after_crash.py` and `test_sendfile_returns_no_old_page_without_lease`.
+**Tests.** `tests/reproductions/mappings/known_k13_stale_pages_after_crash.py` and `test_sendfile_returns_no_old_page_without_lease`.

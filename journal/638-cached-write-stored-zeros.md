@@ -7,4 +7,4 @@ changed the size twice. `write` and `fsync` succeeded, and 3,996 of the bytes we
 
 **Fix.** It checks every page between the smallest and the largest size since the previous `write`. [Entry 637](637-short-write-of-zeros.md) describes what follows a match.
 
-**Tests.** `AcceptsNoZerosThatAnEarlierSizeMayHaveStoredInWrite`, and `tests/reproductions/programs_cached_write_stores_zeros_on_debian_kernel.py`.
+**Tests.** `AcceptsNoZerosThatAnEarlierSizeMayHaveStoredInWrite`, and `tests/reproductions/mappings/programs_cached_write_stores_zeros_on_debian_kernel.py`.

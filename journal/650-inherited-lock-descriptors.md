@@ -18,4 +18,4 @@ a descriptor, or after a restart, `kcmp` compares it with the holder's, and with
 file; in another it replaces that file for an unrelated render. The requests and all of `/proc` can be equal, and the second must succeed.
 Stopping the holder at the rejoin is too late, because it can ask during the pause. `test_server_changes_nothing_for_former_holder` is an expected failure.
 
-**Tests.** `tests/reproductions/recovery_inheritor_with_reading_child_overwrites_peer.py`, `changes_inheritor_with_second_descriptor_overwrites_peer.py`, `test_descendants_of_former_holders_change_nothing`.
+**Tests.** `tests/reproductions/file_locks/recovery_inheritor_with_reading_child_overwrites_peer.py`, `changes_inheritor_with_second_descriptor_overwrites_peer.py`, `test_descendants_of_former_holders_change_nothing`.

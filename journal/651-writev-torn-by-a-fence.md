@@ -12,4 +12,4 @@ proceeds only if it is the whole call, or if the call has one buffer and the pre
 
 **Cost.** After a fence, a thread's next append can fail with `EINTR` if its length cannot be read, or if it is split too.
 
-**Test.** `tests/reproductions/recovery_fence_tears_writev_append.py`, and `changes_append_after_fence_fails_with_eintr.py` for a next append that is small.
+**Test.** `tests/reproductions/writes/recovery_fence_tears_writev_append.py`, and `changes_append_after_fence_fails_with_eintr.py` for a next append that is small.

@@ -10,4 +10,4 @@
 
 **Cost.** None. That wait in the kernel cannot be interrupted, so the node's process can exit only once the other file system answers.
 
-**Test.** `tests/reproductions/access_umount_hangs_node_behind_stalled_appender.py`.
+**Test.** `tests/reproductions/mounts/access_umount_hangs_node_behind_stalled_appender.py`.

@@ -19,4 +19,4 @@ learns of a call, so both offsets become S + n if both calls succeed. One record
 
 A file lock around the append gives the right offset.
 
-**Test.** `tests/reproductions/data_append_leaves_wrong_file_offset.py`, an expected failure.
+**Test.** `tests/reproductions/writes/data_append_leaves_wrong_file_offset.py`, an expected failure.

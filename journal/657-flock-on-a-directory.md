@@ -11,4 +11,4 @@ in Linux 6.1.197. No flag of INIT or OPENDIR changes the operations of a directo
 two nodes could not list one directory. Both `flock` calls then return without a request, so no node can delay or refuse either. `/proc/locks` shows a lock only after its
 call has returned. A lock that the node held in advance would fail every `LOCK_NB` call, also on a single node.
 
-**Test.** `tests/reproductions/known_k29_directory_flock_excludes_no_peer.py`, an expected failure.
+**Test.** `tests/reproductions/file_locks/known_k29_directory_flock_excludes_no_peer.py`, an expected failure.

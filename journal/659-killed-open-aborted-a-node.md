@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/load_killed_open_aborts_rejoining_node.py`.
+**Test.** `tests/reproductions/writes/load_killed_open_aborts_rejoining_node.py`.

@@ -14,4 +14,4 @@ of a file with an execute bit fails if that byte is locked. No message changes.
 **What remains.** A descriptor that was writable before the program started, and a write while the program's node is fenced.
 The first needs a lock for each writable descriptor, which was not attempted; it is an expected failure.
 
-**Tests.** `tests/test_running_programs.py`, `tests/reproductions/studio_peer_overwrites_running_program.py`.
+**Tests.** `tests/test_running_programs.py`, `tests/reproductions/names/studio_peer_overwrites_running_program.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** That scan delays the rejoin, by at most 2 s. If it finds nobody or takes longer, the file fails as before.
 
-**Test.** `tests/reproductions/programs_fence_fails_mapping_of_unrelated_job.py`.
+**Test.** `tests/reproductions/mappings/programs_fence_fails_mapping_of_unrelated_job.py`.

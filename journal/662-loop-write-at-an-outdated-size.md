@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/programs_loop_write_fails_after_peer_grows_image.py`.
+**Test.** `tests/reproductions/writes/programs_loop_write_fails_after_peer_grows_image.py`.

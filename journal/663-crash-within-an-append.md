@@ -15,4 +15,4 @@ A synchronous append still raises the size with each request, because no request
 
 For a flush during the call, see 845.
 
-**Tests.** An append whose size the node cannot read, or a `writev` of small segments, is not staged (751). `StagedAppendTest`, `tests/reproductions/known_k9_crash_leaves_partial_append.py`.
+**Tests.** An append whose size the node cannot read, or a `writev` of small segments, is not staged (751). `StagedAppendTest`, `tests/reproductions/writes/known_k9_crash_leaves_partial_append.py`.

@@ -13,4 +13,4 @@ For a rewrite right after the crash, see 849.
 **What cannot be fixed.** A file is listed if its node crashes just after the `close`. The FLUSH of a last descriptor equals that of a duplicate, and the kernel
 sends the RELEASE in the background. A crash right after the reply therefore leaves the same state whether or not the file is still open, and an open one must be listed.
 
-**Tests.** `test_lists_files_of_writers_that_died`. `tests/reproductions/known_k26_interrupted_list_is_wrong.py` stays an expected failure for the last case.
+**Tests.** `test_lists_files_of_writers_that_died`. `tests/reproductions/writes/known_k26_interrupted_list_is_wrong.py` stays an expected failure for the last case.

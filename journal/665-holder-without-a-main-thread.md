@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/programs_holder_without_main_thread_overwrites_peer.py`.
+**Test.** `tests/reproductions/file_locks/programs_holder_without_main_thread_overwrites_peer.py`.

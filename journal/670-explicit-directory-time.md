@@ -16,4 +16,4 @@ later fence of any node settle the directory at the current time.
 
 **Cost.** One added field in the inode, which is set from feature level 2 on. The first change after a `utimensat` revokes IS from every node.
 
-**Tests.** `ExplicitTimeTest` and `tests/reproductions/names_copy_loses_directory_mtime.py`.
+**Tests.** `ExplicitTimeTest` and `tests/reproductions/names/names_copy_loses_directory_mtime.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/reproductions/names_stat_exceeds_memory_budget.py`.
+**Test.** `tests/reproductions/names/names_stat_exceeds_memory_budget.py`.

@@ -13,4 +13,4 @@ caching it. A `getxattr` of the ACL sends the same request, and still gets `ENOD
 
 **What remains.** The path walk of that `getxattr` is checked as before, so it can return the ACL of a file below the directory.
 
-**Test.** `tests/reproductions/core_acl_removal_grants_access.py`.
+**Test.** `tests/reproductions/names/core_acl_removal_grants_access.py`.

@@ -15,4 +15,4 @@ FIFOs are rare, so each gets that check after any lookup, which also covers a re
 **What remains.** For other inodes, a removal by a peer or by `wutong rm`. Covering a peer's would need a scan on every node that has looked up a deleted file.
 `do_dentry_open` returns for `O_PATH` before it calls the file system, so its requests equal those of a `stat`.
 
-**Tests.** `tests/reproductions/names_estale_without_fence.py` and `tests/test_unlinked_inodes.py`, with one expected failure.
+**Tests.** `tests/reproductions/names/names_estale_without_fence.py` and `tests/test_unlinked_inodes.py`, with one expected failure.

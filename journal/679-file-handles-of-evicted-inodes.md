@@ -13,4 +13,4 @@ so that the kernel never has one without an entry. The node's own refreshes stil
 
 **What remains.** Inodes of disk format 1, whose numbers look like those of buckets, and aliases. No NFS server was tried.
 
-**Tests.** `tests/test_file_handles.py` and `tests/reproductions/clients_file_handle_is_stale.py`.
+**Tests.** `tests/test_file_handles.py` and `tests/reproductions/names/clients_file_handle_is_stale.py`.

@@ -13,4 +13,4 @@
 **What remains.** The `EOVERFLOW`. glibc makes the same `getdents64` and `statx` calls with and without large-file support, and checks the inode number itself. So the
 node would have to give 32-bit numbers, which cannot be unique, to the programs that work now. A caller whose system call it cannot read keeps the long offsets.
 
-**Tests.** `tests/test_32_bit_listing.py` and, still failing, `tests/reproductions/clients_32_bit_listing_is_empty.py`.
+**Tests.** `tests/test_32_bit_listing.py` and, still failing, `tests/reproductions/names/clients_32_bit_listing_is_empty.py`.

@@ -10,4 +10,4 @@
 | An open, unlinked file gives `ESTALE` after a fence | The fence ends the lock that keeps the file. | Peers cannot tell a paused node from a dead one. They could free no file while any fenced node may return, so one dead machine would fill the cluster. |
 | A second stalled caller in one directory cannot be killed | `open_last_lookups` and `filename_create` wait uninterruptibly in `inode_lock` for the first, and send no request. | Only a reply to the first releases the lock. `ESTALE` does so once, and `fuse_dev_do_write` refuses the codes that would restart the call. |
 
-**Tests.** `tests/test_changes_by_peers.py`, `NameRetryTest.RetriedExchangeSeesNamesOfOneMoment` and `tests/reproductions/names_second_stalled_caller_unkillable.py`, all expected failures.
+**Tests.** `tests/test_changes_by_peers.py`, `NameRetryTest.RetriedExchangeSeesNamesOfOneMoment` and `tests/reproductions/names/names_second_stalled_caller_unkillable.py`, all expected failures.

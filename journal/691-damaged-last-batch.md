@@ -18,4 +18,4 @@ The marker has no sequence number of its own, so write counters and the ring's u
 was 1.1 to 1.3 ms before and 1.5 to 2.6 ms afterwards, in three alternating runs. The rate of 16 writers differed by less than its noise. If both replicas have such a batch, their groups wait for `accept-loss`. The format is unchanged.
 
 **Tests.** `DamageTest.DamagedLastBatchResetsTheWriteCounterAndStaysDropped`, `DamageTest.DamagedDataPageOfTheLastBatchReadsAsCorrupt`,
-`tests/reproductions/known_k15_damaged_last_batches_lose_file.py`.
+`tests/reproductions/disks/known_k15_damaged_last_batches_lose_file.py`.

@@ -11,4 +11,4 @@ The script passed for a while only because [`fsync` stalled](693-fsync-waited-fo
 
 **Cost.** Those calls wait earlier.
 
-**Tests.** `UnavailableInodeTest.ChangesLeaveLogMemoryForOtherGroups`, `tests/reproductions/known_k18_stalled_group_stops_all_commits.py`.
+**Tests.** `UnavailableInodeTest.ChangesLeaveLogMemoryForOtherGroups`, `tests/reproductions/disks/known_k18_stalled_group_stops_all_commits.py`.

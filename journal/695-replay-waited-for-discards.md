@@ -11,4 +11,4 @@ finds the same discards. This does not hold for other blocks, which a peer may c
 
 **Cost.** None.
 
-**Tests.** `WriteAheadLogTest.RecoveryDoesNotWaitForDiscardsOfFileData`, `tests/reproductions/history_replay_blocks_flushed_files.py`.
+**Tests.** `WriteAheadLogTest.RecoveryDoesNotWaitForDiscardsOfFileData`, `tests/reproductions/writes/history_replay_blocks_flushed_files.py`.

@@ -9,4 +9,4 @@ Keeping the replica incomplete instead would leave a group with one truly lost b
 
 **Cost.** An extension of the manifest, of 9 B for each placeholder. Those that an earlier release wrote are still left to scrub.
 
-**Tests.** `DamageTest.BlockThatWasUnreadableDuringAResyncIsCopiedLater`, `tests/reproductions/load_transient_read_error_leaves_one_copy.py`.
+**Tests.** `DamageTest.BlockThatWasUnreadableDuringAResyncIsCopiedLater`, `tests/reproductions/disks/load_transient_read_error_leaves_one_copy.py`.

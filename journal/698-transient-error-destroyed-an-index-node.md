@@ -13,4 +13,4 @@ as a second test found. The opening therefore keeps the stored map then, and giv
 
 **Cost.** An extension of the manifest. While a range is lost on every replica, each has a checkpoint and two failed reads per node every 5 s.
 
-**Tests.** `TransientDamageTest`, `tests/reproductions/load_transient_read_error_destroys_last_copy.py`.
+**Tests.** `TransientDamageTest`, `tests/reproductions/disks/load_transient_read_error_destroys_last_copy.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `FullClusterTest.OfflineDiskLeavesTheFreeSpaceOfTheOthersUsable`, `tests/reproductions/load_reboot_gives_false_enospc.py`.
+**Tests.** `FullClusterTest.OfflineDiskLeavesTheFreeSpaceOfTheOthersUsable`, `tests/reproductions/space/load_reboot_gives_false_enospc.py`.

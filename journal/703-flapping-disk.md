@@ -8,4 +8,4 @@
 
 **Cost.** A reboot during the resync that follows a long absence starts a backfill at once.
 
-**Tests.** `WriteSetTest.DiskThatKeepsGoingOfflineNeitherPostponesNorCancelsTheBackfill`, `tests/reproductions/load_flapping_disk_is_never_backfilled.py`.
+**Tests.** `WriteSetTest.DiskThatKeepsGoingOfflineNeitherPostponesNorCancelsTheBackfill`, `tests/reproductions/disks/load_flapping_disk_is_never_backfilled.py`.

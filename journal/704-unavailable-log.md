@@ -16,4 +16,4 @@
 None of 15 reads stalled if the node was idle, against 4 before. But 4 stalled again if it had just closed a file: the replay then waits for that file's group, and holds every lock meanwhile.
 The placement also separates small files from their record, which fails `DataPlacementTest.SmallFilesSpreadEvenlyAndNeedNoSecondFlush`. It was not kept.
 
-**Test.** `tests/reproductions/known_k18_unavailable_log_stalls_other_groups.py` is expected to fail.
+**Test.** `tests/reproductions/disks/known_k18_unavailable_log_stalls_other_groups.py` is expected to fail.

@@ -13,4 +13,4 @@ as if it had not been removed. A copy whose loss was accepted is excluded. The d
 
 **Cost.** Such a disk can take over a running repair, as any returning disk can.
 
-**Tests.** `DamageTest.DiskThatReturnsAfterItsRemovalSuppliesTheLastValidCopy`, `tests/reproductions/record_returning_disk_drops_last_valid_copy.py`.
+**Tests.** `DamageTest.DiskThatReturnsAfterItsRemovalSuppliesTheLastValidCopy`, `tests/reproductions/disks/record_returning_disk_drops_last_valid_copy.py`.

@@ -12,4 +12,4 @@
 
 **What remains.** The wait ends after 10 s without a write, so that no lost proof of a call's end can block a `close` forever. A synchronous append is never staged, because a fault in its buffer can make any request the last.
 
-**Tests.** `CrashDuringAnotherCallersFlushLeavesNoneOfIt`, `FlushCommitsItButNoneOfTheNextAppend` and `tests/reproductions/appends_other_close_leaves_partial_append.py`. `CrashLeavesNoneOfItIfItIsSynchronous` is an expected failure.
+**Tests.** `CrashDuringAnotherCallersFlushLeavesNoneOfIt`, `FlushCommitsItButNoneOfTheNextAppend` and `tests/reproductions/writes/appends_other_close_leaves_partial_append.py`. `CrashLeavesNoneOfItIfItIsSynchronous` is an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** One lock request for each such eviction. A peer's writes into the range can count twice for those 2 s.
 
-**Tests.** `PreallocatedSpaceOutlastsTheEvictionOfItsLockUntilAPeerWrites` and `tests/reproductions/appends_cache_eviction_ends_preallocation.py`.
+**Tests.** `PreallocatedSpaceOutlastsTheEvictionOfItsLockUntilAPeerWrites` and `tests/reproductions/space/appends_cache_eviction_ends_preallocation.py`.

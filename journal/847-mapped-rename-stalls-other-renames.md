@@ -14,4 +14,4 @@
 
 `msync` or `close` before the `rename` avoids the stall.
 
-**Test.** `tests/reproductions/appends_mapped_rename_stalls_other_calls.py` is an expected failure.
+**Test.** `tests/reproductions/mappings/appends_mapped_rename_stalls_other_calls.py` is an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** An added field of the inode, which an older node drops. One round trip for each later writable `open` of that file.
 
-**Tests.** `test_program_stays_busy_without_its_execute_permission` and `tests/reproductions/pages_peer_overwrites_program_after_chmod.py`.
+**Tests.** `test_program_stays_busy_without_its_execute_permission` and `tests/reproductions/mappings/pages_peer_overwrites_program_after_chmod.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** An added field of the record. One from an older node is treated as before.
 
-**Tests.** `OmitsAFileThatAPeerRewritesAtOnce` and `tests/reproductions/appends_rewritten_frame_stays_interrupted.py`.
+**Tests.** `OmitsAFileThatAPeerRewritesAtOnce` and `tests/reproductions/writes/appends_rewritten_frame_stays_interrupted.py`.

@@ -12,4 +12,4 @@ Dropping every such batch instead would lose acknowledged writes of earlier rele
 **Cost.** Each replica hashes each written byte once more. Both hashes are appended fields, and batches of earlier releases have none.
 A later read still has only the CRC32C, so it cannot detect a disk that returns such old sectors despite a flush.
 
-**Tests.** `DamageTest.TornLastBatchIsDroppedEvenIfItsOldBytesHaveTheSameCrc` in `store_test`, `tests/reproductions/core_power_loss_accepts_old_crc_records.py`.
+**Tests.** `DamageTest.TornLastBatchIsDroppedEvenIfItsOldBytesHaveTheSameCrc` in `store_test`, `tests/reproductions/disks/core_power_loss_accepts_old_crc_records.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Writes to such a group wait for another rack, as those to its neighbours do.
 
-**Tests.** `WriteSetDomainTest.MoveWithinARackAcceptsNoWriteWhileTheOtherRackIsDown` in `cluster_test`, `tests/reproductions/racks_drain_puts_both_replicas_in_one_rack.py`.
+**Tests.** `WriteSetDomainTest.MoveWithinARackAcceptsNoWriteWhileTheOtherRackIsDown` in `cluster_test`, `tests/reproductions/disks/racks_drain_puts_both_replicas_in_one_rack.py`.

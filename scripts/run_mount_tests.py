@@ -64,7 +64,7 @@ def list_script_jobs() -> list[Job]:
     is_full = os.environ.get("WUTONG_FULL_SIZE") == "1"
     omitted_names = [] if is_full else [*lists["open"], *lists["has_quicker_test"]]
     jobs = [Job("test_reproductions.py", [SCRIPT_TEST_FILE, f"--deselect={SCRIPT_TEST}"], 1)]
-    for path in sorted(SCRIPT_DIRECTORY.iterdir()):
+    for path in sorted(SCRIPT_DIRECTORY.glob("*/*")):
         name = path.stem
         if not path.is_file() or not os.access(path, os.X_OK) or name in omitted_names:
             continue

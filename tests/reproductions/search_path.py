@@ -1,4 +1,4 @@
-"""Lets a script import the modules of lib/ and of tests/."""
+"""Lets a script import the modules of lib/ and of tests/. Each subject links to this."""
 
 import sys
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Runs the scripts of this directory, each of which reproduces one bug. See docs/testing.md."""
+"""Runs the scripts in the subdirectories. Each reproduces one bug. See docs/testing.md."""
 
 import fnmatch
 import os
@@ -15,7 +15,7 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
 OLD_PROGRAM = Path(os.environ.get("OLD_WUTONG", PROJECT_DIRECTORY / "build/wutong-0.1.0"))
 LISTS = tomllib.loads((SCRIPT_DIRECTORY / "lists.toml").read_text())
-SCRIPTS = {path.stem: path for path in sorted(SCRIPT_DIRECTORY.iterdir())
+SCRIPTS = {path.stem: path for path in sorted(SCRIPT_DIRECTORY.glob("*/*"))
            if path.is_file() and os.access(path, os.X_OK)}
 TIMEOUT_SECONDS = 420
 
