@@ -5,6 +5,8 @@ import json
 import os
 import subprocess
 import sys
+import time
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +14,17 @@ from local_cluster import WUTONG, publish_files, run_wutong, verify_files, wait_
 from posix_support import requires_root
 
 pytestmark = requires_root
+
+LAGGING_CLOCK_SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_MONOTONIC) --time->tv_sec;
+  return result;
+}
+"""
 
 
 @contextlib.contextmanager
@@ -22,6 +35,11 @@ def repeat_statement(statement, cpus):
             yield
         finally:
             process.kill()
+
+
+def read_thread_name(path):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+        return path.read_text().strip()
 
 
 def get_node_status(cluster, index):
@@ -59,3 +77,19 @@ def test_node_without_priority_works_and_says_so(cluster):
     assert "real-time priority is refused" in run_wutong("status", cluster.mounts[2]).stdout
     checks = json.loads(run_wutong("doctor", "--json", cluster.mounts[2], check=False).stdout)
     assert [check["outcome"] for check in checks if check["check"] == "priority"] == ["warning"]
+
+
+def test_governor_sleeps_if_process_clock_lags_kernel(cluster, tmp_path):
+    if "priority_warning" in get_node_status(cluster, 2):
+        pytest.skip("this machine refuses real-time priority")
+    library = tmp_path / "clock.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, "-xc", "-"], text=True, check=True,
+                   input=LAGGING_CLOCK_SOURCE)
+    cluster.stop_node(2)
+    run_wutong("node", "start", "--config", cluster.get_config_path(2),
+               env=os.environ | {"LD_PRELOAD": str(library)})
+    time.sleep(2)
+    [governor] = [task for task in Path(f"/proc/{cluster.get_pid(2)}/task").glob("*/comm")
+                  if read_thread_name(task) == "wutong-priority"]
+    cpu_nanoseconds = int(governor.with_name("schedstat").read_text().split()[0])
+    assert cpu_nanoseconds < 1e9

@@ -1,12 +1,13 @@
 #include "real_runtime/priority_governor.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
 
 #include <array>
 #include <charconv>
-#include <condition_variable>
 #include <future>
 #include <ranges>
 
@@ -95,10 +96,14 @@ PriorityGovernor::~PriorityGovernor() = default;
 
 void PriorityGovernor::Run(const std::stop_token& stop) {
   PriorityPolicy policy(CountAllowedCpus());
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  for (std::condition_variable_any stopped; !stop.stop_requested();
-       stopped.wait_for(lock, stop, policy.GetInterval(), [] { return false; })) {
+  // A condition variable would spin while the process's clock lags the kernel's, as with
+  // libfaketime, and this thread has no bound on its CPU time. The timeout of poll(2) is relative.
+  const OwnedDescriptor stop_event(eventfd(0, EFD_CLOEXEC));
+  const std::stop_callback on_stop(stop, [&stop_event] { eventfd_write(stop_event.Get(), 1); });
+  for (pollfd stopped{.fd = stop_event.Get(), .events = POLLIN}; !stop.stop_requested();
+       poll(&stopped, 1,
+            static_cast<int>(
+                std::chrono::ceil<std::chrono::milliseconds>(policy.GetInterval()).count()))) {
     policy.RecordThreadTimes(std::chrono::steady_clock::now(), ReadThreadTimes(IsRealTime()));
     if (policy.NeedsCpuTicks()) policy.RecordCpuTicks(ReadCpuTicks());
     if (policy.IsRealTime() == IsRealTime()) continue;
