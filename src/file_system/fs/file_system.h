@@ -161,6 +161,7 @@ struct RenameRequest {
 struct RenameOutcome {
   InodeNumber moved_inode = 0;
   InodeNumber other_inode = 0;  // Replaced or exchanged; 0 if none.
+  bool needs_release = false;   // See FileSystem::ReleaseRenamedFile.
 };
 
 struct DirectoryEntry {
@@ -289,6 +290,9 @@ class FileSystem {
                                                     const CallStatus* call = nullptr) = 0;
   virtual Task<Result<RenameOutcome>> Rename(RenameRequest request,
                                              const CallStatus* call = nullptr) = 0;
+  // Lets peers read `file` without a message to this node, which is slow. Returns within a second.
+  // Peers can see the rename meanwhile, so the KernelCache must know of it before this call.
+  virtual Task<> ReleaseRenamedFile(InodeNumber file) = 0;
 
   virtual Task<Result<Attributes>> GetAttributes(InodeNumber inode) = 0;
   virtual Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes,

@@ -181,15 +181,19 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<RenameOutcome>> Rename(RenameRequest request, const CallStatus* call) override {
-    const Result<RenameOutcome> outcome = co_await runner_.RunUpdate<RenameOutcome>(
+    Result<RenameOutcome> outcome = co_await runner_.RunUpdate<RenameOutcome>(
         call,
         [&](Session& session, auto& pending) { return RenameEntry(session, request, pending); });
-    if (const Session* session = runner_.GetSession();
-        outcome && session != nullptr && NeedsEarlyRelease(*session)) {
-      std::ignore = co_await runner_.Run<void>(
-          [&](Session& session) { return ReleasePublishedFile(session, outcome->moved_inode); });
+    if (const Session* session = runner_.GetSession(); outcome && session != nullptr) {
+      outcome->needs_release = NeedsEarlyRelease(*session);
     }
     co_return outcome;
+  }
+
+  Task<> ReleaseRenamedFile(InodeNumber file) override {
+    co_await RunWithTimeout(
+        runner_.Run<void>([file](Session& session) { return ReleasePublishedFile(session, file); }),
+        1s);
   }
 
   Task<Result<Attributes>> GetAttributes(InodeNumber inode) override {

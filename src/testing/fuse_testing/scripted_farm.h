@@ -50,8 +50,9 @@ class ScriptedMount {
 // One thread, which sends the requests of `system_call` for names in the root.
 class ScriptedFarm : public sim::FaultTestFarm {
  public:
-  explicit ScriptedFarm(SystemCall system_call, KernelFeatures features = {true, true})
-      : FaultTestFarm({.seed = 1, .node_count = 3}),
+  explicit ScriptedFarm(SystemCall system_call, KernelFeatures features = {true, true},
+                        size_t node_count = 3)
+      : FaultTestFarm({.seed = 1, .node_count = node_count}),
         mount_(GetMachine(kMountedNode)
                    .Adopt(std::make_unique<ScriptedMount>(GetMachine(kMountedNode),
                                                           GetFileSystem(kMountedNode), features))),

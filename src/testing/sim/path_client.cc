@@ -157,7 +157,9 @@ Task<Result<>> PathClient::Rename(std::string source, std::string target,
                                   fs::RenameMode mode) const {
   const Location from = CO_TRY(co_await ResolveParent(std::move(source)));
   const Location to = CO_TRY(co_await ResolveParent(std::move(target)));
-  CO_TRY(co_await file_system_->Rename({from.parent, from.name, to.parent, to.name, mode}));
+  const fs::RenameOutcome outcome =
+      CO_TRY(co_await file_system_->Rename({from.parent, from.name, to.parent, to.name, mode}));
+  if (outcome.needs_release) co_await file_system_->ReleaseRenamedFile(outcome.moved_inode);
   co_return {};
 }
 

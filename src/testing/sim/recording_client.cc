@@ -207,14 +207,14 @@ Task<> RecordingClient::RemoveDirectory(Name name) {
 Task<> RecordingClient::Rename(Name source, Name target, fs::RenameMode mode) {
   Operation& operation =
       BeginChange({.type = kRename, .name = source, .target = target, .rename_mode = mode});
-  EndOperation(
-      operation,
-      co_await file_system_.Rename({source.parent, source.name, target.parent, target.name, mode},
-                                   &operation.status),
-      [&](const fs::RenameOutcome& outcome) {
-        operation.inode = outcome.moved_inode;
-        operation.replaced_inode = outcome.other_inode;
-      });
+  const Result<fs::RenameOutcome> result = co_await file_system_.Rename(
+      {source.parent, source.name, target.parent, target.name, mode}, &operation.status);
+  EndOperation(operation, result, [&](const fs::RenameOutcome& outcome) {
+    operation.inode = outcome.moved_inode;
+    operation.replaced_inode = outcome.other_inode;
+  });
+  if (result && result->needs_release)
+    co_await file_system_.ReleaseRenamedFile(result->moved_inode);
 }
 
 Task<uint64_t> RecordingClient::GetAttributes(InodeReference reference) {

@@ -519,7 +519,17 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
   // Only one of several concurrent renames of `source` succeeds, so it can take a lock.
   holders.GetNames().RecordRenamedName(request, rename.target_parent, target.name,
                                        outcome.moved_inode);
+  if (outcome.needs_release) {
+    // Peers see the rename before the kernel does, so its entries end as after a peer's rename.
+    for (const EntryKey& key : {source, target}) {
+      for (const FuseNodeId node : policy.nodes.ListNodes(policy.nodes.ResolveNode(key.parent))) {
+        ExpireName(context, {node, key.name});
+      }
+    }
+    co_await context.file_system.ReleaseRenamedFile(outcome.moved_inode);
+  }
 
+  // No suspension may lie between these records and the reply.
   const auto source_entry = RecordNameChange(context, request, source, outcome.moved_inode);
   const auto target_entry = RecordNameChange(context, request, target, outcome.other_inode);
   // The kernel moves the entry that it has looked up, with its timeout.
