@@ -39,3 +39,5 @@ That second case has no test. Calling them at every start of estimates was rejec
 It gave a second wrong answer: after two nodes had each exchanged the same two directories, a third saw them exchanged once. On a loaded machine,
 `test_each_racing_exchange_takes_effect` failed in 8 of 72 runs with the refresh, and in 0 of 72 without it. The execution was not traced.
 A wrong name is worse than an old `..`, so only the refresh after a change of owner remains.
+
+[Entry 1620](1620-late-revalidation-of-a-former-name.md) traced it to a bug that did not need the refresh. With that fixed, the test passed 72 of 72 runs, and the refresh is back.

@@ -30,7 +30,6 @@ def test_new_owner_can_change_open_directory(directories):
 
 
 @requires_root
-@pytest.mark.xfail(raises=AssertionError, reason="d_invalidate detaches the mounts below an entry")
 def test_nested_mount_follows_rename_by_peer(directories):
     local, peer, _ = directories
     (local / "shot/scratch").mkdir(parents=True)

@@ -36,6 +36,13 @@ def open_directory(path):
         os.close(descriptor)
 
 
+def move_without_refresh(source, target):
+    """Leaves the entries of other kernels in place. The change of group revokes the name lock, so
+    the rename finds no node to refresh."""
+    os.chown(source, -1, os.getgid())
+    source.rename(target)
+
+
 def count_aliases(cluster):
     return cluster.get_metrics(0)["fuse_directory_aliases_total"]
 
@@ -51,7 +58,7 @@ def test_lookup_succeeds_while_kernel_lock_is_held(shared_cluster, trees, statem
     inode = (local / "draft/shot").stat().st_ino
     with (open_directory(local / "draft/shot") as shot, open_directory(local / "review") as review,
           StarvedCaller(f"os.chdir({str(local)!r})") as caller):
-        (peer / "draft/shot").rename(peer / "review/shot")
+        move_without_refresh(peer / "draft/shot", peer / "review/shot")
         assert cache_name(local / "draft/notes") and cache_name(local / "final/notes")
         caller.start_call(statement, shared_cluster, [1, 2], 0.5)
         path, start = ("../../review/shot", shot) if starts_inside else ("shot", review)
@@ -64,7 +71,7 @@ def test_uncontended_lookup_moves_working_directory(shared_cluster, trees, monke
     alias_count = count_aliases(shared_cluster)
     with monkeypatch.context() as patch:
         patch.chdir(local / "draft/shot/frames")
-        (peer / "draft/shot").rename(peer / "review/shot")
+        move_without_refresh(peer / "draft/shot", peer / "review/shot")
         for delay in (0, 0, FULL_TIMEOUT_AGE):
             time.sleep(delay)
             assert (local / "review/shot").is_dir()
@@ -75,8 +82,8 @@ def test_uncontended_lookup_moves_working_directory(shared_cluster, trees, monke
 def test_rename_with_two_moved_operands(trees):
     local, peer = trees
     with open_directory(local / "draft/shot"), open_directory(local / "draft/other"):
-        (peer / "draft/shot").rename(peer / "review/shot")
-        (peer / "draft/other").rename(peer / "final/other")
+        move_without_refresh(peer / "draft/shot", peer / "review/shot")
+        move_without_refresh(peer / "draft/other", peer / "final/other")
         (local / "review/shot").rename(local / "final/other")
     assert [os.listdir(root / "final/other/frames") for root in trees] == [["1"]] * 2
 
@@ -84,8 +91,8 @@ def test_rename_with_two_moved_operands(trees):
 def test_directory_that_peer_has_moved_below_its_child(trees):
     local, peer = trees
     with open_directory(local / "draft/shot") as shot:
-        (peer / "draft/shot").rename(peer / "shot")
-        (peer / "draft").rename(peer / "shot/draft")
+        move_without_refresh(peer / "draft/shot", peer / "shot")
+        move_without_refresh(peer / "draft", peer / "shot/draft")
         assert os.stat("draft/notes", dir_fd=shot).st_size == 0
 
 
@@ -93,7 +100,7 @@ def test_old_and_new_kernel_inode_of_directory_stay_coherent(shared_cluster, tre
     local, peer = trees
     alias_count = count_aliases(shared_cluster)
     with open_directory(local / "draft/shot") as descriptor:
-        (peer / "draft/shot").rename(peer / "review/shot")
+        move_without_refresh(peer / "draft/shot", peer / "review/shot")
         (local / "review/shot").rename(local / "final/shot")
         assert count_aliases(shared_cluster) > alias_count
         views = [local / "final/shot", local / f"/proc/{os.getpid()}/fd/{descriptor}",
@@ -154,7 +161,7 @@ def test_rename_of_directory_that_peer_has_moved(directories, target):
     for name in ("draft/shot/frames", "review", "final"):
         (local / name).mkdir(parents=True)
     with open(local / "draft/shot/frames/1", "w"):  # Pins the kernel's entry of the directory.
-        (peer / "draft/shot").rename(peer / "review/shot")
+        move_without_refresh(peer / "draft/shot", peer / "review/shot")
         (local / "review/shot").rename(local / target)
         assert [os.listdir(root / target / "frames") for root in (local, peer)] == [["1"]] * 2
 
@@ -190,7 +197,7 @@ def test_flock_excludes_local_process_after_failed_rmdir_of_moved_directory(dire
     with contextlib.ExitStack() as stack:
         stack.callback(os.close, holder := os.open(local / "job", os.O_RDONLY))
         fcntl.flock(holder, fcntl.LOCK_EX)
-        (peer / "job").rename(peer / "done/job")
+        move_without_refresh(peer / "job", peer / "done/job")
         with pytest.raises(OSError, match="not empty"):
             (local / "done/job").rmdir()
         stack.callback(os.close, contender := os.open(local / "done/job", os.O_RDONLY))

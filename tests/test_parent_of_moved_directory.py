@@ -2,10 +2,7 @@
 
 import os
 
-import pytest
 
-
-@pytest.mark.xfail(reason="the kernel keeps the old parent until the node's background lookup")
 def test_parent_is_current_when_rename_returns(directories, monkeypatch):
     local, peer, _ = directories
     (local / "old/work").mkdir(parents=True)
@@ -13,4 +10,5 @@ def test_parent_is_current_when_rename_returns(directories, monkeypatch):
     with monkeypatch.context() as patch:
         patch.chdir(local / "old/work")
         (peer / "old/work").rename(peer / "new/work")
+        assert os.getcwd() == str(local / "new/work")
         assert os.stat("..").st_ino == (peer / "new").stat().st_ino

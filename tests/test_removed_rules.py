@@ -40,7 +40,7 @@ def test_crashed_node_answers_from_kernel_caches_without_rule(create_cluster_wit
 
 
 def test_replaced_file_is_stale_without_rule(create_cluster_without_rule):
-    cluster = create_cluster_without_rule("suspect_entries")
+    cluster = create_cluster_without_rule("suspect_entries,peer_refresh")
     with pytest.raises(AssertionError, match="b'old' == b'new'"):
         grants.test_replaced_directory_is_not_cached(cluster)
     with pytest.raises(AssertionError, match="b'old' == b'new'"):

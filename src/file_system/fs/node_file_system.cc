@@ -181,9 +181,16 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<RenameOutcome>> Rename(RenameRequest request, const CallStatus* call) override {
+    std::vector<PeerRefresh> refreshes;
     Result<RenameOutcome> outcome = co_await runner_.RunUpdate<RenameOutcome>(
-        call,
-        [&](Session& session, auto& pending) { return RenameEntry(session, request, pending); });
+        call, [&](Session& session, auto& pending) -> Task<Result<RenameOutcome>> {
+          co_await AppendMoveRefreshes(session, request, refreshes);
+          co_return co_await RenameEntry(session, request, pending);
+        });
+    if (outcome && !refreshes.empty()) {
+      std::ignore = co_await runner_.Run<void>(
+          [&](Session& session) { return RefreshPeers(session, refreshes); });
+    }
     if (const Session* session = runner_.GetSession(); outcome && session != nullptr) {
       outcome->needs_release = NeedsEarlyRelease(*session);
     }

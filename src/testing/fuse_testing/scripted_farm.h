@@ -93,8 +93,10 @@ class ScriptedFarm : public sim::FaultTestFarm {
   ModelKernel::Thread& GetThread() { return thread_; }
   void SetUser(uint32_t uid) { thread_.uid = uid; }
   void BlockThread() { thread_.state = {.is_blocked = true}; }
+  // The mounted node learns of the move from a later lookup, as after a refresh that has timed out.
   void RenameOnPeer(const char* source, const char* target,
                     fs::RenameMode mode = fs::RenameMode::kReplace) {
+    const ScopedRuleRemoval removal("peer_refresh");
     BlockThread();
     Call(kPeer, &PathClient::Rename, source, target, mode);
   }

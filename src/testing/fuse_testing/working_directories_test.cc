@@ -20,5 +20,15 @@ TEST(WorkingDirectoriesTest, OnlyEntryOfWorkingDirectoryFollowsMoves) {
   EXPECT_EQ(other_entry->name, "b");
 }
 
+TEST(WorkingDirectoriesTest, EntryHasMovedWhenRenameOnPeerReturns) {
+  ScriptedFarm farm(SystemCall::kPathWalk);
+  ModelProcess process(farm.GetKernel(), /*uid=*/0);
+  const auto entry = farm.RunTask(kMountedNode, process.ResolvePath("a")).value();
+  for (const std::string name : {"first", "second"}) {
+    farm.Call(kPeer, &PathClient::Rename, "/" + entry->name, "/" + name, fs::RenameMode::kReplace);
+    EXPECT_EQ(entry->name, name);
+  }
+}
+
 }  // namespace
 }  // namespace wutong::fuse

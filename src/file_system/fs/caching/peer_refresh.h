@@ -1,7 +1,7 @@
-// A kernel checks the owner for fchmod(2), and ends sendfile(2) and asynchronous reads at its size,
-// without a request. So a change of owner, and the close of a file that has grown, return only
-// after the other nodes that have the inode open have refreshed their kernel's copy. A node that
-// fails to do so in time catches up later.
+// A kernel answers `..` and getcwd(2), checks the owner for fchmod(2), and ends sendfile(2) and
+// asynchronous reads at its size, all without a request. So a move of a directory, a change of
+// owner, and the close of a file that has grown return only after the other nodes that use the
+// inode have refreshed their kernel's copy. A node that fails to do so in time catches up later.
 #pragma once
 
 #include "fs/session.h"
@@ -14,6 +14,7 @@ struct RefreshInodeRequest {
   using Response = rpc::EmptyResponse;
   InodeNumber inode = 0;
   bool is_for_readers = false;  // A receiver without a read-only handle does nothing.
+  bool is_for_move = false;     // Otherwise a receiver without a handle does nothing.
 };
 
 struct PeerRefresh {
@@ -23,6 +24,10 @@ struct PeerRefresh {
 
 void ServeInodeRefreshes(Session& session);
 
+// Appends the peers that have cached the name of a directory that `request` moves. Call it before
+// the rename revokes their locks.
+Task<> AppendMoveRefreshes(Session& session, const RenameRequest& request,
+                           std::vector<PeerRefresh>& refreshes);
 // Returns the peers that have `inode` open.
 Task<std::vector<PeerRefresh>> ListOwnerRefreshes(Session& session, InodeNumber inode);
 
