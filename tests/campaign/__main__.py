@@ -50,11 +50,12 @@ def run_faults(cluster, load, options):
 
 def check_under_faults(directory, options):
     print(f"seed {options.seed}, directory {directory}", flush=True)
-    cluster = NamespaceCluster(directory, options.nodes, disk_size="16G")
+    cluster = NamespaceCluster(directory, options.nodes, disk_size="16G",
+                               settings={"replica_count": options.replica_count})
     try:
         cluster.start()
         load = RecordedLoad(cluster, options.clients_per_node, runs_all_workloads=True,
-                            runs_bystanders=True)
+                            runs_bystanders=True, takes_snapshots=options.snapshots)
         run_faults(cluster, load, options)
         return load.check_results()
     finally:
@@ -153,6 +154,9 @@ def parse_options():
     add_option("run", "--seed", type=int, default=random.randrange(1 << 32),
                help="fixes the faults, but not their timing or the clients' choices")
     add_option("run", "--faults", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS))
+    add_option("run", "--replica-count", type=int, choices=[2, 3], default=2)
+    add_option("run", "--snapshots", action=argparse.BooleanOptionalAction, default=True,
+               help="also take, read and delete snapshots")
     add_option("run trees", "--parent-directory", type=parse_directory, default="/var/tmp")
     add_option("run trees", "--keep", action="store_true", help="keep a passed run's directory")
     add_option("trees", "--local-disk", action="store_true",

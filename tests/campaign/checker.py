@@ -33,6 +33,7 @@ TRANSIENT_VALUES = {"publish": (PARTIAL,), "fsync": (PARTIAL,), "rewrite": (PART
 MODE_SUFFIX = "\0mode"
 SIZE_SUFFIX = "\0size"
 LINK_COUNT_SUFFIX = "\0links"
+SLOW_PREFIX = f"{SLOW_DIRECTORY}/"
 MAX_EVIDENCE_COUNT = 6
 MAX_OVERLAPPING_COUNT = 20
 
@@ -85,6 +86,22 @@ def convert_to_read(operation: Operation) -> Read | None:
     return Read(operation, ABSENT) if operation.name in CREATIONS else None
 
 
+def list_reads(operation: Operation) -> list[tuple[str, Read]]:
+    """Returns the register and the read for all that the answer to `operation` shows."""
+    reads = [(operation.path, read)] if (read := convert_to_read(operation)) else []
+    if operation.name == "stat" and operation.error is None:
+        size, mode, link_count = operation.result
+        reads += [(operation.path + SIZE_SUFFIX, Read(operation, str(size))),
+                  (operation.path + MODE_SUFFIX, Read(operation, oct(mode))),
+                  (operation.path + LINK_COUNT_SUFFIX, Read(operation, str(link_count)))]
+    return reads
+
+
+def uses_registers(operation: Operation) -> bool:
+    """The contended trees and the slow writers have their own checkers."""
+    return operation.path not in TREE_PATHS and not operation.path.startswith(SLOW_PREFIX)
+
+
 def build_registers(operations: list[Operation]) -> dict[str, Register]:
     registers: dict[str, Register] = defaultdict(Register)
     # A failed operation takes effect, if at all, before its node next completes a new creation.
@@ -101,14 +118,9 @@ def build_registers(operations: list[Operation]) -> dict[str, Register]:
         for key, value, transient_values in list_writes(operation):
             registers[key].writes.append(Write(change, value, transient_values))
     for operation in filter(is_answered, operations):
-        if read := convert_to_read(operation):
-            registers[operation.path].reads.append(read)
-        if operation.name == "stat" and operation.error is None:
-            size, mode, link_count = operation.result
-            for suffix, value in ((SIZE_SUFFIX, str(size)), (MODE_SUFFIX, oct(mode)),
-                                  (LINK_COUNT_SUFFIX, str(link_count))):
-                if operation.path + suffix in registers:
-                    registers[operation.path + suffix].reads.append(Read(operation, value))
+        for key, read in list_reads(operation):
+            if key == operation.path or key in registers:
+                registers[key].reads.append(read)
     return dict(registers)
 
 
@@ -140,20 +152,30 @@ def check_reads(registers: dict[str, Register]) -> Iterator[Violation]:
                 yield describe_invalid_read(key, register, read)
 
 
-def check_listings(operations: list[Operation],
-                   registers: dict[str, Register]) -> Iterator[Violation]:
-    """Call after `check_reads`, which indexes the registers."""
+def group_by_directory(registers: dict[str, Register]) -> dict[str, dict[str, Register]]:
     children: dict[str, dict[str, Register]] = defaultdict(dict)
     for key, register in registers.items():
         if "\0" not in key:
             directory, name = os.path.split(key)
             children[directory or "."][name] = register
+    return children
+
+
+def check_listed_names(listing: Operation, known: dict[str, Register]) -> Iterator[Violation]:
+    names = set(listing.result)
+    if len(names) != len(listing.result) or not names <= known.keys():
+        yield Violation("listing", "a name is repeated, or no client created it", [listing])
+
+
+def check_listings(operations: list[Operation],
+                   registers: dict[str, Register]) -> Iterator[Violation]:
+    """Call after `check_reads`, which indexes the registers."""
+    children = group_by_directory(registers)
     for listing in operations:
         if listing.name != "list" or listing.error is not None:
             continue
         names, known = set(listing.result), children[listing.path]
-        if len(names) != len(listing.result) or not names <= known.keys():
-            yield Violation("listing", "a name is repeated, or no client created it", [listing])
+        yield from check_listed_names(listing, known)
         reads = Read(listing, ABSENT), Read(listing, PRESENT)
         for name, register in known.items():
             if not register.find_sources(read := reads[name in names]):
@@ -229,17 +251,20 @@ def check_zeros(operations: list[Operation]) -> Iterator[Violation]:
             yield Violation("corrupt", "a read returned zeros that no client wrote", [operation])
 
 
+def is_node_faulty(operation: Operation, faults: list[Fault]) -> bool:
+    start = operation.arguments.get("open_time", operation.start)
+    return any(operation.node in fault.nodes and start <= fault.end
+               and fault.start <= operation.end for fault in faults)
+
+
 def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[Violation]:
     """Only a node that is itself faulty may fail an operation, and never with a wrong answer."""
     for operation in operations:
         if is_answered(operation):
             continue
-        start = operation.arguments.get("open_time", operation.start)
-        is_node_faulty = any(operation.node in fault.nodes and start <= fault.end
-                             and fault.start <= operation.end for fault in faults)
         fence_errors = () if operation.name in PATH_OPERATIONS else ("EIO", "ESTALE")
         allowed_errors = (*DISCONNECTION_ERRORS, NO_REPLY, *fence_errors)
-        if not is_node_faulty or operation.error not in allowed_errors:
+        if not is_node_faulty(operation, faults) or operation.error not in allowed_errors:
             yield Violation("error", f"{operation.name} failed with {operation.error}", [operation])
 
 
@@ -277,11 +302,9 @@ def find_violations(operations: list[Operation], faults: list[Fault],
     operations = sorted((replace(item, end=item.end + clock_tolerance) for item in operations),
                         key=lambda operation: operation.start)
     faults = [replace(fault, end=fault.end + clock_tolerance) for fault in faults]
-    slow_prefix = f"{SLOW_DIRECTORY}/"
     violations = [*check_errors(operations, faults), *check_trees(operations), *check_slow_writers(
-        [item for item in operations if item.path.startswith(slow_prefix)], faults)]
-    operations = [item for item in operations
-                  if item.path not in TREE_PATHS and not item.path.startswith(slow_prefix)]
+        [item for item in operations if item.path.startswith(SLOW_PREFIX)], faults)]
+    operations = list(filter(uses_registers, operations))
     registers = build_registers(operations)
     return [*violations, *check_reads(registers), *check_listings(operations, registers),
             *check_exclusion(operations), *check_appends(operations),

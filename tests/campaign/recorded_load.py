@@ -3,6 +3,7 @@
 import contextlib
 import multiprocessing
 import time
+from collections import Counter
 
 from local_cluster import run_wutong
 
@@ -14,6 +15,8 @@ from .history import Fault, load_operations, save_faults
 from .job_pairs import JobPair
 from .report import format_report
 from .slow_writers import run_slow_writers
+from .snapshot_checker import find_snapshot_violations
+from .snapshot_client import SnapshotClient
 from .workload import create_tree
 
 CLIENT_EXIT_TIMEOUT = 120
@@ -22,9 +25,9 @@ VERIFICATION_TIMEOUT = 1200
 
 class RecordedLoad:
     def __init__(self, cluster, clients_per_node=2, runs_all_workloads=False,
-                 runs_bystanders=False):
+                 runs_bystanders=False, takes_snapshots=False):
         """`runs_all_workloads` adds those of tree_workload.py, slow_writers.py and job_pairs.py.
-        `runs_bystanders` adds those of bystanders.py."""
+        `runs_bystanders` adds those of bystanders.py, and `takes_snapshots` snapshot_client.py."""
         self.faults = []
         self.failure_summary = ""  # Set by check_results.
         self.record_directory = cluster.directory / "record"
@@ -34,6 +37,8 @@ class RecordedLoad:
         self._client_count = clients_per_node * cluster.node_count
         self._runs_all_workloads = runs_all_workloads
         self._runs_bystanders = runs_bystanders
+        self._snapshots = (SnapshotClient(self._roots, cluster.directory / "snapshots")
+                           if takes_snapshots else None)
 
     @contextlib.contextmanager
     def run_clients(self):
@@ -58,6 +63,8 @@ class RecordedLoad:
                 clients += [start_process(run_bystander, root, self.record_directory, node, step,
                                           lambda: is_finished.value)
                             for step in Bystanders().list_steps()]
+            if self._snapshots:
+                clients += self._start_snapshot_clients(lambda: is_finished.value)
             yield
             is_finished.value = True
             join_processes(clients, CLIENT_EXIT_TIMEOUT)
@@ -84,9 +91,24 @@ class RecordedLoad:
         health = self._cluster.get_status()["health"]
         operations = load_operations(self.record_directory)
         violations = find_violations(operations, self.faults)
+        if self._snapshots:
+            violations += self._check_snapshots(operations)
         print(format_report(operations, self.faults, violations))
         print(f"health: {health}\nfsck: {(fsck.stdout + fsck.stderr).strip()[-3000:]}")
         self.failure_summary = "\n".join([
             f"{len(violations)} violations, health {health}, fsck exit code {fsck.returncode}",
             *map(str, violations[:5])])
         return not violations and health == "ok" and fsck.returncode == 0
+
+    def _start_snapshot_clients(self, is_finished):
+        join_processes([start_process(self._snapshots.create_probe_files, self.record_directory)],
+                       CLIENT_EXIT_TIMEOUT)
+        return [start_process(self._snapshots.take_snapshots, is_finished),
+                *(start_process(self._snapshots.run_probe, self.record_directory, node, is_finished)
+                  for node in range(len(self._roots)))]
+
+    def _check_snapshots(self, live_operations):
+        join_processes([start_process(self._snapshots.verify_snapshots)], VERIFICATION_TIMEOUT)
+        operations = load_operations(self._snapshots.record_directory)
+        print(f"operations on snapshots: {dict(Counter(item.name for item in operations))}")
+        return find_snapshot_violations(operations, live_operations, self.faults)
