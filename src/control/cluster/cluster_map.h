@@ -12,6 +12,7 @@
 #include "cluster/controller/node_stability.h"
 #include "cluster/map/disk_record.h"
 #include "cluster/map/keyring.h"
+#include "cluster/map/quota_table.h"
 #include "cluster/map/restart_reservation.h"
 #include "cluster/map/snapshot_table.h"
 #include "cluster/process_token.h"
@@ -83,6 +84,7 @@ struct IncarnationRecord {
   uint64_t disk_change_sequence = 0;      // Likewise for SetDisks.
   ProcessToken process = ProcessToken::kNone;
   uint64_t snapshot_change_sequence = 0;  // Likewise for CreateSnapshot and SnapshotSchedule.
+  uint64_t quota_change_sequence = 0;     // Likewise for SetQuota.
 
   // Whether all that the fenced incarnation has logged is home. It then holds no lock.
   bool IsReplayed() const { return last_sequence.has_value(); }
@@ -255,6 +257,7 @@ struct ClusterMap {
   // The incarnations whose logs were given up before their replay, in that order.
   std::vector<Incarnation> lost_logs;
   SnapshotTable snapshots;
+  QuotaTable quotas;
 
   // Of groups and logs. It rises with each loss that an operator accepts.
   uint32_t CountLosses() const {

@@ -105,6 +105,7 @@ struct ClusterStatus {
   uint32_t shared_domain_group_count = 0;
   // Drains have left fewer than three failure domains, so that none can take substitutes.
   bool is_spare_domain_drained = false;
+  QuotaTable quotas;
 };
 
 // The number of members on which the consensus store's majority is based, once it has grown.

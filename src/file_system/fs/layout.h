@@ -168,6 +168,15 @@ struct DirectoryTime {
   Kind kind = Kind::kUntracked;
 };
 
+// The quota toward which an inode counts. See docs/quotas.md#how-it-works.
+struct QuotaTag {
+  static constexpr size_t kBaseFieldCount = 1;
+  uint64_t id = 0;  // That of a removed quota is equivalent to 0.
+  // Not 0 while the entries of a directory may have another id. It differs for each change of `id`.
+  Version retag_version = 0;
+  bool is_root = false;  // The directory has the quota itself, and inherits none.
+};
+
 struct Inode {
   static constexpr uint8_t kFormatTag = 0x44;
   static constexpr size_t kBaseFieldCount = 13;
@@ -214,6 +223,7 @@ struct Inode {
   uint64_t preallocated_end = 0;
   // This block or a map page is from a damaged index range, and no repair has moved the file yet.
   bool is_salvaged = false;
+  QuotaTag quota;
 
   bool IsDirectory() const;
   // It is in a nested structure, so that it adds no byte to an inode that has other added fields.

@@ -119,6 +119,7 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
                        .unplaced_replica_count = ledger.CountUnplacedReplicas(),
                        .missing_bytes = static_cast<uint64_t>(ledger.ComputeMissingBytes()),
                        .group_count = static_cast<uint32_t>(map.groups.size())};
+  status.quotas = map.quotas;
   std::map<DiskId, DiskSummary> disks;
   for (size_t id = 0; id < map.groups.size(); ++id) {
     status.has_all_group_sizes &= FindGroupBytes(map, ledger, id).has_value();

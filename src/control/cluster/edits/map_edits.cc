@@ -8,6 +8,7 @@
 #include "cluster/edits/keyring_edits.h"
 #include "cluster/edits/placement.h"
 #include "cluster/edits/probation.h"
+#include "cluster/edits/quota_edits.h"
 #include "cluster/edits/restart_edits.h"
 #include "cluster/edits/snapshot_edits.h"
 #include "cluster/edits/write_sets.h"
@@ -129,6 +130,10 @@ struct MapChangeEditor {
     TRY(ApplySnapshotChange(map, change));
     last_sequence = sequence;
     return {};
+  }
+
+  Result<> operator()(const QuotaChange& change) const {
+    return ApplyQuotaChange(map, sender, sequence, change);
   }
 
   Result<> operator()(const ReserveForRestart& change) const {

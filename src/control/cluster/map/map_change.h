@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/map/disk_record.h"
+#include "cluster/map/quota_table.h"
 #include "cluster/map/restart_reservation.h"
 #include "cluster/map/snapshot_table.h"
 
@@ -62,7 +63,7 @@ struct SetDisks {
 
 using MapChange = std::variant<SetLogGroups, MarkReplayed, MarkRecovered, MarkComplete, MarkMerged,
                                MarkRecentWritesCopied, DeclineMerge, SetDisks, SnapshotChange,
-                               ReserveForRestart, EndRestartReservation>;
+                               ReserveForRestart, EndRestartReservation, QuotaChange>;
 
 // Moves the node's replicas to other nodes, or with `is_draining` false, lets it take replicas.
 struct DrainNode {

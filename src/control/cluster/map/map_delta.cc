@@ -78,6 +78,8 @@ MapDelta ComputeDelta(const ClusterMap& base, const ClusterMap& target) {
   if (base.lineage != target.lineage) delta.lineage = target.lineage;
   if (base.lost_logs != target.lost_logs) delta.lost_logs = target.lost_logs;
   if (base.snapshots != target.snapshots) delta.snapshots = target.snapshots;
+  if (base.quotas.last_id != target.quotas.last_id) delta.last_quota_id = target.quotas.last_id;
+  delta.quotas = CompareRecords(base.quotas.records, target.quotas.records);
   if (base.keyring != target.keyring) {
     delta.keys = CompareRecords(base.keyring.records, target.keyring.records);
   }
@@ -104,6 +106,8 @@ void ApplyDelta(const MapDelta& delta, ClusterMap& map) {
   if (delta.lineage) map.lineage = *delta.lineage;
   if (delta.lost_logs) map.lost_logs = *delta.lost_logs;
   if (delta.snapshots) map.snapshots = *delta.snapshots;
+  map.quotas.last_id = delta.last_quota_id.value_or(map.quotas.last_id);
+  ApplyRecords(delta.quotas, map.quotas.records);
   map.groups.resize(delta.group_count);
   for (const auto& [id, group] : delta.groups) map.groups[id] = group;
 }

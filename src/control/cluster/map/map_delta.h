@@ -31,11 +31,13 @@ struct MapDelta {
   std::optional<std::vector<LineageSegment>> lineage;
   std::optional<std::vector<Incarnation>> lost_logs;
   std::optional<SnapshotTable> snapshots;
+  std::optional<QuotaId> last_quota_id;
+  std::vector<std::pair<QuotaId, std::optional<QuotaRecord>>> quotas;
 
   // A new `lineage` alone needs no epoch.
   bool HasRecords() const {
     return !nodes.empty() || !incarnations.empty() || !groups.empty() || !disks.empty() ||
-           feature_level || !keys.empty() || snapshots;
+           feature_level || !keys.empty() || snapshots || last_quota_id || !quotas.empty();
   }
 };
 
