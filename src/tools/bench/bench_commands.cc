@@ -37,6 +37,10 @@ constexpr Workload kAssets{"assets", "Load shared assets through a search path",
                            /*supports_several_hosts=*/false};
 constexpr Workload kStream{"stream", "Write and read one large file per mount", RunStream,
                            /*supports_several_hosts=*/false};
+constexpr Workload kLargeFiles{"large-files", "Stream through one mount, and play a sequence",
+                               RunLargeFiles, /*supports_several_hosts=*/false};
+constexpr Workload kEveryday{"everyday", "Make the calls of tar, ls -l, rm and a renderer",
+                             RunEveryday, /*supports_several_hosts=*/false};
 constexpr Workload kColdRead{"cold-read", "Read a new file from one mount, then another from all",
                              RunColdRead};
 constexpr Workload kTcpLimit{"tcp-limit", "Make the round trips of publish over plain TCP",
@@ -65,6 +69,8 @@ constexpr StandardCase kStandardCases[] = {
     {"handoff", &kHandoff, "--seconds 5"},
     {"assets", &kAssets, "--seconds 5 --threads 2"},
     {"stream", &kStream, "--max-mib 2048"},
+    {"large-files", &kLargeFiles, "--max-mib 2048"},
+    {"everyday", &kEveryday, "--files 1000"},
     {"other-user", &kPublish, kEndToEnd, "--uid 65534 --parents 5"},
     {"mkstemp", &kPublish, kEndToEnd, "--mkstemp"},
     {"renderer", &kPublish, kEndToEnd, "--renderer"},
@@ -105,11 +111,12 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
   add_number("--parents", options.parent_count, 0, 100,
              "publish: further directories above those of the files");
   add_number("--uid", options.uid, 0, INT32_MAX,
-             "publish: as this user, who owns no directory; 0 means the caller");
+             "publish and everyday: as this user; 0 means the caller");
   command.add_option_function<std::string>("--size", set_file_size, "publish: file size (4096)")
       ->type_name("BYTES|MIN-MAX|mix");
   add_number("--files", options.file_count, 0, int64_t{1} << 40,
-             "publish: stop after this many files over all hosts; 0 means no limit");
+             "publish: stop after this many files over all hosts; 0 means no limit. "
+             "everyday: files of each tree");
   add_number("--max-mib", options.max_mib, 1, 1 << 30, "MiB that this host writes at most");
   add_number("--write-size", options.write_size, 1, 1 << 30, "Bytes per write call");
   add_number("--rate", options.rate, 0, 1'000'000'000,
@@ -118,7 +125,7 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
              "publish: list the busiest directory at this interval; 0 means never");
   add_number("--host-index", options.host_index, 0, 4095, "Index of this host");
   add_number("--host-count", options.host_count, 1, 4096,
-             "Hosts that run together; not for handoff, assets and stream");
+             "Hosts that run together; only for publish, night, race, cold-read and tcp-limit");
   add_number("--start-at", options.start_time, 0, int64_t{1} << 33,
              "Unix time to start at; 0 means when every host is ready");
   command.add_option("--timeline", options.timeline_path,
@@ -262,8 +269,8 @@ void AddBenchCommands(CLI::App& app, int& exit_code) {
       app.add_subcommand("bench", "Measure and verify a shared file system through its mounts");
   bench->require_subcommand(1);
   bench->footer("Example: wutong bench suite /mnt/0,/mnt/1,/mnt/2 hot-directory --fsync");
-  for (const Workload& workload :
-       {kPublish, kNight, kRace, kHandoff, kAssets, kStream, kColdRead, kTcpLimit}) {
+  for (const Workload& workload : {kPublish, kNight, kRace, kHandoff, kAssets, kStream, kLargeFiles,
+                                   kEveryday, kColdRead, kTcpLimit}) {
     CLI::App* const command = bench->add_subcommand(workload.name, workload.description);
     command->footer(fmt::format("Example: wutong bench {} --mounts /mnt/0,/mnt/1", workload.name));
     const auto options = std::make_shared<WorkloadOptions>();

@@ -98,9 +98,20 @@ TEST_F(BenchTest, SuiteIsCleanOnOneDirectoryAndRemovesItsFiles) {
   EXPECT_TRUE(std::filesystem::is_empty(directory_));
 }
 
+TEST_F(BenchTest, SingleMountCasesReportEveryFigureAndRemoveTheirFiles) {
+  const CommandResult result = RunCommand(fmt::format(
+      "suite {0},{0} large-files everyday --seconds 0.05 --max-mib 4 --files 130", directory_));
+  EXPECT_EQ(result.exit_code, 0);
+  ASSERT_EQ(result.lines.size(), 2);
+  EXPECT_GT(result.lines[0].at("sequence_read_mib_per_second"), 0);
+  EXPECT_GT(result.lines[0].at("publish_beside_streams_p50_ms"), 0);
+  EXPECT_GT(result.lines[1].at("open_append_close_per_second"), 0);
+  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+}
+
 TEST_F(BenchTest, ReportsWrongAnswersIfMountsDoNotShareATree) {
   std::filesystem::create_directories(directory_ + "/other/bench-1");
-  for (const char* name : {"hot-directory", "handoff", "stream"}) {
+  for (const char* name : {"hot-directory", "handoff", "stream", "large-files"}) {
     const CommandResult result = RunCommand(fmt::format(
         "suite {0},{0}/other {1} --seed 1 --seconds 0.05 --max-mib 4", directory_, name));
     EXPECT_EQ(result.exit_code, 1) << name;

@@ -9,6 +9,7 @@
 #include <bit>
 #include <cstring>
 #include <filesystem>
+#include <utility>
 
 #include "base/log.h"
 #include "bench/distributions.h"
@@ -41,17 +42,44 @@ bool FileVerifier::WriteAndClose(int descriptor, const std::string& path, FileCo
     ReportError("create", path, errno);
     return false;
   }
-  int error = 0;
-  for (size_t offset = 0; offset < content.size && error == 0;) {
-    const size_t length = std::min(write_size_, content.size - offset);
-    const ssize_t written = write(descriptor, GenerateContent(content.key, offset, length), length);
-    if (written <= 0) error = written < 0 ? errno : EIO;
-    offset += written;
+  if (!WriteRange(descriptor, path, content, 0, content.size)) {
+    close(descriptor);
+    return false;
   }
-  if (error == 0 && uses_fsync_ && fsync(descriptor) != 0) error = errno;
+  int error = uses_fsync_ && fsync(descriptor) != 0 ? errno : 0;
   if (close(descriptor) != 0 && error == 0) error = errno;
   if (error != 0) ReportError("write or close", path, error);
   return error == 0;
+}
+
+bool FileVerifier::WriteRange(int descriptor, const std::string& path, FileContent content,
+                              size_t offset, size_t size) {
+  for (const size_t end = offset + size; offset < end;) {
+    const size_t length = std::min(write_size_, end - offset);
+    const ssize_t written = write(descriptor, GenerateContent(content.key, offset, length), length);
+    if (written <= 0) {
+      ReportError("write or close", path, written < 0 ? errno : EIO);
+      return false;
+    }
+    offset += written;
+  }
+  return true;
+}
+
+bool FileVerifier::VerifyRange(int descriptor, const std::string& path, FileContent expected,
+                               size_t offset, size_t size) {
+  thread_local std::vector<char> buffer;
+  buffer.resize(size);
+  const ssize_t length = pread(descriptor, buffer.data(), size, static_cast<off_t>(offset));
+  if (length < 0) {
+    ReportError("pread", path, errno);
+  } else if (std::cmp_not_equal(length, size) ||
+             std::memcmp(buffer.data(), GenerateContent(expected.key, offset, size), size) != 0) {
+    ReportWrongAnswer(fmt::format("content differs in {} bytes at offset {}", size, offset), path);
+  } else {
+    return true;
+  }
+  return false;
 }
 
 bool FileVerifier::WriteAndRenameFile(const std::string& path, FileContent content,

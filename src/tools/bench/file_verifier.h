@@ -37,6 +37,12 @@ class FileVerifier {
   bool MakeDirectories(const std::string& path);
   // Uses O_EXCL. Returns false, and counts no error, if `path` exists.
   bool CreateFileExclusively(const std::string& path);
+  // Writes those bytes of `content` at the position of `descriptor`, which is that of `path`.
+  bool WriteRange(int descriptor, const std::string& path, FileContent content, size_t offset,
+                  size_t size);
+  bool VerifyRange(int descriptor, const std::string& path, FileContent expected, size_t offset,
+                   size_t size);
+  bool RenameFile(const std::string& source_path, const std::string& path);
   bool UnlinkFile(const std::string& path);
   // Reads `path` to its end and compares every byte.
   bool VerifyFile(const std::string& path, FileContent expected);
@@ -56,7 +62,6 @@ class FileVerifier {
  private:
   // `descriptor` is the result of opening `path`, with errno if that has failed.
   bool WriteAndClose(int descriptor, const std::string& path, FileContent content);
-  bool RenameFile(const std::string& source_path, const std::string& path);
   void ReportFailureOnExistingFile(std::string_view operation, const std::string& path, int error);
   // `error` is 0 if the operation succeeded.
   bool VerifyNotFound(std::string_view operation, const std::string& path, int error);

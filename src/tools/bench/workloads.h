@@ -73,5 +73,7 @@ Result<Report> RunAssets(const WorkloadOptions& options, FileVerifier& verifier)
 Result<Report> RunColdRead(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunTcpLimit(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunStream(const WorkloadOptions& options, FileVerifier& verifier);
+Result<Report> RunLargeFiles(const WorkloadOptions& options, FileVerifier& verifier);
+Result<Report> RunEveryday(const WorkloadOptions& options, FileVerifier& verifier);
 
 }  // namespace wutong::bench
