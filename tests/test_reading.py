@@ -7,7 +7,7 @@ import os
 import random
 import subprocess
 
-from local_cluster import run_wutong
+from local_cluster import run_wutong, wait_until
 from posix_support import KIB, MIB
 
 
@@ -70,6 +70,23 @@ def test_only_walks_prefetch_inodes(cluster):
             command, stdout=subprocess.DEVNULL, check=True, timeout=60))
         count = counters["fs_prefetched_inodes_total"]
         assert count > 280 if expects_prefetch else count == 0, command
+
+
+def test_playback_of_two_frames_prefetches_the_next(cluster):
+    frames = [os.urandom(2 * MIB) for _ in range(3)]
+    for number, frame in enumerate(frames, 999):
+        (cluster.mounts[0] / f"beauty.{number:04}.exr").write_bytes(frame)
+    paths = sorted(cluster.mounts[1].glob("beauty.*"))
+
+    def count_fetched_bytes():
+        return get_fetched_bytes(cluster.get_metrics(1))
+
+    assert paths[0].read_bytes() == frames[0]
+    assert count_fetched_bytes() < 4 * MIB
+    assert paths[1].read_bytes() == frames[1]
+    wait_until(lambda: count_fetched_bytes() >= 6 * MIB)
+    (cluster.mounts[0] / paths[2].name).write_bytes(frames[0])
+    assert paths[2].read_bytes() == frames[0]
 
 
 def test_tiles_fetch_little_and_sequential_reads_fetch_once(cluster):

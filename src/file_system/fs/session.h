@@ -10,6 +10,7 @@
 #include "fs/caching/inode_prefetcher.h"
 #include "fs/caching/name_cache.h"
 #include "fs/caching/provisional_changes.h"
+#include "fs/caching/sequence_prefetcher.h"
 #include "fs/caching/tree_prefetcher.h"
 #include "fs/delay_queue.h"
 #include "fs/files/open_deadlines.h"
@@ -70,6 +71,7 @@ struct Session {
   InodePrefetcher inode_prefetcher{*this, options.memory_budget_bytes / 64};
   TreePrefetcher tree_prefetcher{*this, options.memory_budget_bytes / 64,
                                  inodes.GetMaxBucketCount()};
+  SequencePrefetcher sequence_prefetcher{*this};
   NameCache names;
   OpenDeadlines open_deadlines;
   cluster::ReservationIndex restart_reservations{membership.GetMap()};

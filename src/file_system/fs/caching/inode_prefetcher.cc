@@ -132,7 +132,9 @@ void InodePrefetcher::RecordOpen(InodeNumber directory, InodeNumber file) {
   if (order.match_count < kMinMatchCount) return;
   for (const InodeNumber next :
        order.GetUpcoming(std::min(listing->opened_count, kDataWindowSize))) {
-    if (const auto cached = session_.inodes.Find(next)) PrefetchSmallFile(session_, *cached);
+    // A larger file must not count as opened, or SequencePrefetcher would skip it.
+    const std::shared_ptr<CachedInode> cached = session_.inodes.Find(next);
+    if (cached && cached->inode.GetMappedEnd() <= kWindowSize) PrefetchSmallFile(session_, *cached);
   }
 }
 

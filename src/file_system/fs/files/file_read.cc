@@ -90,13 +90,16 @@ Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vecto
   co_return {};
 }
 
-void PrefetchSmallFile(Session& session, CachedInode& file) {
-  if (std::exchange(file.has_been_opened, true) || file.inode.GetMappedEnd() > kWindowSize ||
-      !IsDataStored(session, file)) {
-    return;
-  }
+void PrefetchFileStart(Session& session, const CachedInode& file, uint64_t size) {
+  if (!IsDataStored(session, file)) return;
   for (const Extent& extent : file.inode.first_page.extents) {
-    session.data.Prefetch(extent.block, extent.block_size);
+    if (extent.offset < size) session.data.Prefetch(extent.block, extent.block_size);
+  }
+}
+
+void PrefetchSmallFile(Session& session, CachedInode& file) {
+  if (!std::exchange(file.has_been_opened, true) && file.inode.GetMappedEnd() <= kWindowSize) {
+    PrefetchFileStart(session, file, kWindowSize);
   }
 }
 
@@ -141,6 +144,9 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
         PrefetchExtents(session, readahead, extents);
         PrefetchExtents(session, readahead,
                         map.GetExtents(prefetch_begin, std::min(prefetch_end, stored_end)));
+        if (readahead.TakeEndOfFile(stored_end)) {
+          session.sequence_prefetcher.RecordEndOfFile(*locked.cached);
+        }
       }
       const Version version = locked.cached->version;
       const Result<> result =

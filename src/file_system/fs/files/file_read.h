@@ -10,6 +10,8 @@ namespace wutong::fs {
 Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vector<Extent> extents,
                            ByteRanges& output, bool is_sequential = false);
 
+// Starts to fetch the first `size` bytes, as far as the inode itself maps them.
+void PrefetchFileStart(Session& session, const CachedInode& file, uint64_t size);
 // At the first open, starts to fetch a file that fits in one window. A larger one may be read only
 // in part.
 void PrefetchSmallFile(Session& session, CachedInode& file);

@@ -31,12 +31,18 @@ class Readahead {
     return {prefetch_end_, run_end_ + std::min(run_end_ - run_begin_, kMaxWindowBytes)};
   }
   void RecordPrefetch(uint64_t end) { prefetch_end_ = std::max(prefetch_end_, end); }
+  // Returns true, once, when a run of at least half of the file has prefetched up to its end.
+  bool TakeEndOfFile(uint64_t file_size) {
+    return run_begin_ <= file_size / 2 && prefetch_end_ >= file_size &&
+           !std::exchange(has_reached_end_, true);
+  }
 
  private:
   uint64_t run_begin_ = 0;
   uint64_t run_end_ = 0;
   uint64_t prefetch_end_ = 0;
   bool is_continuation_ = false;
+  bool has_reached_end_ = false;
 };
 
 }  // namespace wutong::fs
