@@ -69,6 +69,21 @@ def test_warm_reads_and_misses_are_served_by_the_kernel(cluster):
     assert cluster.measure_counters(1, miss_repeatedly)["fuse_lookup_requests_total"] < 50
 
 
+def test_name_of_unread_file_is_cached_until_peer_replaces_it(cluster):
+    writer, reader, _ = create_directory(cluster, "shot")
+    for size in range(3):
+        (writer / "next").write_bytes(b"f" * size)
+        (writer / "next").rename(writer / "frame")
+        assert (reader / "frame").stat().st_size == size
+        time.sleep(FULL_TIMEOUT_AGE)
+        counters = cluster.measure_counters(
+            1, lambda: [(reader / "frame").stat() for _ in range(500)])
+        assert counters["fuse_lookup_requests_total"] < 50
+    assert cache_name(reader / "frame")
+    (writer / "frame").unlink()
+    assert not (reader / "frame").exists()
+
+
 def test_cached_reads_send_no_request_and_see_a_later_append(cluster):
     writer, reader, _ = (directory / "texture" for directory in create_directory(cluster, "assets"))
     writer.write_bytes(b"t" * 100)

@@ -177,6 +177,18 @@ void CheckNames(MountedFarm& farm) {
                        ReadSize, [](uint64_t version) { return version % 2 == 0 ? 0 : -ENOENT; }});
 }
 
+// Each version is a new file, which stays long enough for the kernels to cache its name.
+void CheckReplacedFiles(MountedFarm& farm) {
+  const auto replace_file = [](ModelProcess& process, uint64_t version) -> Task<Result<>> {
+    CO_TRY(co_await process.MakeInode("shot/part", S_IFREG | 0644));
+    CO_TRY(co_await process.SetAttributes("shot/part", {.valid = FATTR_SIZE, .size = version}));
+    co_await Sleep(version % 4 * 400ms);
+    for (int count = 0; count < 2; ++count) CO_TRY(co_await process.ResolvePath("shot/part"));
+    co_return co_await process.RenamePath("shot/part", "shot/file");
+  };
+  CheckRegister(farm, {replace_file, ReadSize, [](uint64_t version) { return version; }});
+}
+
 void CheckSizes(MountedFarm& farm) {
   const auto compute_size = [](uint64_t version) { return version * 997 % 5000; };
   const auto truncate_file = [=](ModelProcess& process, uint64_t version) {
@@ -432,6 +444,7 @@ void CheckFirstLookups(MountedFarm& farm) {
       farm.Call(0, &sim::PathClient::MakeDirectory, "/" + path);
     } else {
       farm.Call(0, &sim::PathClient::WriteFile, "/" + path, "");
+      if (trial % 2 == 0) farm.RunFor(kMinFirstLookupAge);
     }
     farm.StartProgram(2, [&](ModelProcess& process) -> Task<> {
       const auto inode = (co_await process.ResolvePath(path)).value()->inode;
@@ -498,6 +511,7 @@ INSTANTIATE_TEST_SUITE_P(
     Workloads, KernelBoundaryTest,
     testing::Values(
         Workload{"Names", CheckNames, {"blocked_directories", "late_callers", "unapplied_changes"}},
+        Workload{"ReplacedFiles", CheckReplacedFiles, {"blocked_directories"}},
         Workload{"Sizes", CheckSizes, {"synchronization"}},
         Workload{"Modes", CheckModes, {"synchronization"}},
         Workload{"Owners", CheckOwners, {"blocked_directories"}},

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kSweepInterval = 100ms;
 static_assert(kSweepInterval + kMaxTimeoutRounding < kLeaseMargin);
-// A possible reader that has had no CPU for this long gets the node's priority.
+// A possible reader, or a caller that delays a peer, gets the node's priority after this long.
 constexpr Duration kBoostDelay = 50ms;
 
 // The intervals between the checks of a condition that nothing signals.
@@ -20,6 +20,12 @@ class PollIntervals {
  private:
   Duration next_ = 50us;
 };
+
+std::vector<ThreadId> ListThreads(const CallList& calls) {
+  std::vector<ThreadId> thread_ids(calls.size());
+  std::ranges::transform(calls, thread_ids.begin(), &Call::thread_id);
+  return thread_ids;
+}
 
 bool IsPresent(const std::shared_ptr<CachedEntry>& entry) {
   return entry->node != FuseNodeId::kNone;
@@ -114,10 +120,7 @@ Task<> CacheCoordinator::WaitForCalls(CallList calls) {
 
 Task<> CacheCoordinator::CheckCalls(CallList calls) {
   if (calls.empty()) co_return;
-  std::vector<ThreadId> thread_ids(calls.size());
-  std::ranges::transform(calls, thread_ids.begin(), &Call::thread_id);
-  const std::vector<ThreadState> states =
-      co_await processes_.ReadThreadStates(std::move(thread_ids));
+  const std::vector<ThreadState> states = co_await processes_.ReadThreadStates(ListThreads(calls));
   for (size_t index = 0; index < calls.size(); ++index) {
     if (CallTable::RecordThreadState(*calls[index], states[index], loop_.GetTime())) {
       tasks_.Spawn(ProbeInodeLock(calls[index]));
@@ -174,10 +177,14 @@ bool CacheCoordinator::TryInvalidateAttributes(InodeRecord& record) {
 
 // A later reply synchronizes the inode first, which ends this too.
 Task<> CacheCoordinator::RepeatInvalidation(InodePointer record) {
+  const TimePoint boost_time = loop_.GetTime() + kBoostDelay;
   for (PollIntervals intervals;;) {
     co_await Sleep(intervals.TakeInterval());
     if (record->grant_time || !record->grant_slot || TryInvalidateAttributes(*record)) break;
     co_await CheckCalls(record->ListCallsWithTimeout());
+    if (loop_.GetTime() > boost_time) {
+      co_await processes_.BoostThreads(ListThreads(record->ListCallsWithTimeout()));
+    }
   }
   invalidation_ended_.NotifyAll();
 }
@@ -202,12 +209,13 @@ void CacheCoordinator::InvalidateDirectoryAttributes() {
 
 bool CacheCoordinator::AdmitFileTimeout(InodeRecord& record, const fs::Attributes& attributes,
                                         ReplyKind kind) {
-  // A peer would have to wait until the caller has created the inode. `lookup_count` includes this
-  // reply.
-  if (kind == ReplyKind::kLookup && record.lookup_count == 1) return false;
+  const Duration age = ComputeAge(attributes.status.change_time, loop_.GetWallTime());
+  // `lookup_count` includes this reply.
+  if (kind == ReplyKind::kLookup && record.lookup_count == 1 && age < kMinFirstLookupAge) {
+    return false;
+  }
   if (record.GetHandleCount() > 0) {
     if (record.ForbidsTimeouts()) return false;
-    const Duration age = ComputeAge(attributes.status.change_time, loop_.GetWallTime());
     const bool is_quiet = reader_scan_time_ && loop_.GetTime() < *reader_scan_time_ + kQuietFileAge
                               ? age >= kQuietFileAge
                               : age >= kMinOpenFileAge ||

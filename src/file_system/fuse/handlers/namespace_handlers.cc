@@ -34,6 +34,26 @@ NodeIdTable::NodeList FindKernelNodes(HandlerContext& context, Request& request,
   return nodes;
 }
 
+// The kernel may have taken a file from a cached entry that has expired since. Returns `nodes`,
+// which are those of FindKernelNodes, after the file that has the name if they may lack it.
+Task<NodeIdTable::NodeList> AddFileOfExpiredEntry(HandlerContext& context, const EntryKey& key,
+                                                  NodeIdTable::NodeList nodes) {
+  const auto has_name = [&](FuseNodeId node) {
+    const InodePointer record = context.policy.inodes.FindRecord(node);
+    return record && record->name_lock_time && record->entry_key_hash == key.ComputeHash();
+  };
+  if (std::ranges::any_of(nodes, has_name)) co_return nodes;
+  const Result<fs::Entry> entry =
+      co_await context.file_system.Lookup(context.policy.nodes.ResolveNode(key.parent), key.name);
+  if (!entry || S_ISDIR(entry->attributes.status.mode)) co_return nodes;
+  const FuseNodeId node{entry->attributes.inode};
+  const InodePointer record = context.policy.inodes.FindRecord(node);
+  if (record && record->granted_key_hash && std::ranges::count(nodes, node) == 0) {
+    nodes.insert(nodes.begin(), node);
+  }
+  co_return nodes;
+}
+
 NodeIdTable::NodeList SelectDirectories(HandlerContext& context, NodeIdTable::NodeList nodes) {
   const auto is_file = [&context](FuseNodeId node) {
     const InodePointer record = context.policy.inodes.FindRecord(node);
@@ -49,8 +69,9 @@ void RecordMovedNode(CachePolicy& policy, FuseNodeId node, fs::InodeNumber inode
                      const EntryKey& key) {
   policy.nodes.RecordRename(node, key);
   const InodePointer record = policy.inodes.FindRecord(node);
-  if (!record || !S_ISDIR(record->GetAttributes().status.mode)) return;
+  if (!record) return;
   if (record->granted_key_hash) record->granted_key_hash = key.ComputeHash();
+  if (!S_ISDIR(record->GetAttributes().status.mode)) return;
   if (record->naming_count && policy.nodes.ResolveNode(node) == inode) ++*record->naming_count;
 }
 
@@ -74,7 +95,9 @@ void RecordLostLink(HandlerContext& context, const Request& request, fs::InodeNu
         context.unlinked_inodes.RecordLastUnlink(node);
       }
       record->RecordUnlink(request.call);
-      if (!S_ISDIR(status.mode)) request.call->locked_node = node;
+      if (S_ISDIR(status.mode)) continue;
+      request.call->locked_node = node;
+      record->entry_key_hash = 0;
     }
   }
 }
@@ -328,6 +351,8 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   if (!record->name_lock_time) record->name_lock_time = policy.lookups.GetTime();
   if (S_ISDIR(entry->attributes.status.mode)) {
     record->RecordEntryName(key.ComputeHash(), request.call, context.loop.GetTime());
+  } else {
+    record->entry_key_hash = key.ComputeHash();
   }
   record->RecordCall(request.call, KernelInode::Effect::kNone);
   ++record->unsent_lookup_count;
@@ -344,6 +369,12 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   if (is_covered && (record->lookup_count > 0 || is_attempt)) reply.entry_timeout = entry_timeout;
   // A repeated rename might have to wait for that timeout.
   if (!is_attempt && policy.lookups.HasRetryInProgress()) reply.entry_timeout = 0ns;
+  // Without the expiry of single names, a peer's change would stall the directory's local calls.
+  if (!S_ISDIR(attributes.status.mode) &&
+      (!record->MayCacheFileName() || NodeIdTable::IsAlias(decision.node) ||
+       !context.kernel.GetFeatures().supports_entry_expiry)) {
+    reply.entry_timeout = 0ns;
+  }
   if (record->MayReturnToEarlierName() ||
       record->MayRevalidateFormerName(key.ComputeHash(), request.start_time,
                                       context.loop.GetTime())) {
@@ -430,7 +461,8 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolde
   request.changed_keys = {key};
   const bool is_unlink = request.header.opcode == FUSE_UNLINK;
   RecordKernelCheck(context, request, request.node);
-  const NodeIdTable::NodeList nodes = FindKernelNodes(context, request, key);
+  NodeIdTable::NodeList nodes = FindKernelNodes(context, request, key);
+  if (is_unlink) nodes = co_await AddFileOfExpiredEntry(context, key, std::move(nodes));
   // An earlier lookup may have led to a use without a handle. See UnlinkedInodes.
   const InodePointer record =
       nodes.empty() ? nullptr : context.policy.inodes.FindRecord(nodes.front());
@@ -497,9 +529,11 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
     RecordKernelCheck(context, request, target_nodes.front(), false);
   }
 
-  co_await WriteBackBeforeNaming(context, source_nodes);
+  const NodeIdTable::NodeList named_nodes =
+      co_await AddFileOfExpiredEntry(context, source, source_nodes);
+  co_await WriteBackBeforeNaming(context, named_nodes);
   if (is_exchange) co_await WriteBackBeforeNaming(context, target_nodes);
-  co_await CommitBeforeRemoval(context, request, holders.GetNames(), source, source_nodes,
+  co_await CommitBeforeRemoval(context, request, holders.GetNames(), source, named_nodes,
                                target_nodes);
   const Result<fs::RenameOutcome> result = co_await expected.RunChange(
       [&] { return context.file_system.Rename(rename, &request.status); });
@@ -539,11 +573,18 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
     context.pending_mounts->RecordEntry(policy.nodes.ResolveNode(key.parent), key.name, inode,
                                         /*is_new_name=*/false);
     if (request.status.is_abandoned) return;
+    if (const InodePointer record = policy.inodes.FindRecord(FuseNodeId{inode})) {
+      record->was_renamed = true;
+    }
     for (const FuseNodeId node : nodes) {
       policy.nodes.ForgetPlacement(node);
-      if (const InodePointer record = policy.inodes.FindRecord(node);
-          record && S_ISDIR(record->GetAttributes().status.mode)) {
+      const InodePointer record = policy.inodes.FindRecord(node);
+      if (!record) continue;
+      record->was_renamed = true;
+      if (S_ISDIR(record->GetAttributes().status.mode)) {
         record->RecordEntryName(key.ComputeHash(), request.call, context.loop.GetTime());
+      } else {
+        record->entry_key_hash = 0;
       }
     }
     if (nodes.size() == 1) RecordMovedNode(policy, nodes.front(), inode, key);

@@ -33,6 +33,10 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
     return !earlier_name_calls.empty();
   }
 
+  // For a non-directory. The caller of a lookup can drop any number of pages before it starts the
+  // entry's timeout, and a late revalidation sets that timeout wherever a rename has put the entry.
+  bool MayCacheFileName() const { return GetHandleCount() == 0 && !HasPages() && !was_renamed; }
+
   uint64_t lookup_count = 0;         // Omits the replies that preceded the record.
   bool counts_all_lookups = false;   // There were none.
   uint32_t unsent_lookup_count = 0;  // That NodeIdTable has counted, and whose reply is waiting.
@@ -45,7 +49,7 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   std::optional<uint64_t> name_lock_time;
   std::optional<size_t> granted_key_hash;  // Of the latest entry that got a timeout.
   std::weak_ptr<CachedEntry> suspect_entry;
-  size_t entry_key_hash = 0;  // Of the latest RecordEntryName.
+  size_t entry_key_hash = 0;  // Of the latest RecordEntryName, or lookup of a non-directory.
   CallList earlier_name_calls;
   // The key hashes that the entry has recently left, and the calls that moved it.
   std::vector<std::pair<size_t, CallPointer>> former_names;
@@ -58,6 +62,7 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   uint32_t writeback_count = 0;   // Of the WRITE requests of mapped pages in progress.
   uint32_t pending_invalidation_count = 0;  // Of KernelConnection::InvalidateLargeFile.
   bool was_written_back = false;            // It has had a WRITE of mapped pages.
+  bool was_renamed = false;                 // By this kernel.
   bool was_locked_exclusively = false;      // With a file lock.
   Semaphore mutex;                          // Orders synchronizations, replies and direct writes.
 };

@@ -1,5 +1,4 @@
-// How long the kernel may cache a reply whose value a cluster lock covers. The name of a file gets
-// no timeout, because its caller can drop any number of pages before it starts that.
+// How long the kernel may cache a reply whose value a cluster lock covers.
 #pragma once
 
 #include <sys/stat.h>
@@ -12,12 +11,15 @@ namespace wutong::fuse {
 
 inline constexpr Duration kMaxCacheTimeout = 1s;
 inline constexpr Duration kSharedDirectoryTimeout = 4ms;
-// An absence in a directory that changed more recently than this is not cached.
+// The name of a file, or an absence in a directory, is not cached this soon after their change.
 inline constexpr Duration kMinEntryAge = 10ms;
 // If an open file changes its size after a timeout, its local callers wait for a grace period. So
 // it gets a timeout only once it has been unchanged for this long, or for this many requests.
 inline constexpr Duration kMinOpenFileAge = 1s;
 inline constexpr uint32_t kMinUnchangedRequestCount = 64;
+// A peer's change waits until the caller of a first lookup has created the kernel's inode. So that
+// lookup gives the attributes a timeout only if the file has been unchanged for this long.
+inline constexpr Duration kMinFirstLookupAge = 1s;
 // For this long after any file's grace period, an open file must have been unchanged for as long.
 inline constexpr Duration kQuietFileAge = 60s;
 // The kernel rounds a timeout up by at most two ticks, and a tick is at most 10 ms.
@@ -48,13 +50,15 @@ constexpr Duration ChooseAttributeTimeout(const fs::Attributes& attributes) {
 }
 
 // Local calls may have to wait until an entry expires. What changed recently is likely to change
-// again, so the timeout is at most the time since the last change.
+// again, so the timeout is at most the time since the last change. See also
+// InodeRecord::MayCacheFileName.
 constexpr Duration ChooseEntryTimeout(const fs::Entry& entry, Duration wall_time) {
   if (!entry.is_cacheable) return 0ns;
-  if (entry.attributes.inode != 0) {
-    return S_ISDIR(entry.attributes.status.mode) ? kMaxCacheTimeout : 0ns;
-  }
-  const Duration age = ComputeAge(entry.parent_change_time, wall_time);
+  const fs::Attributes& attributes = entry.attributes;
+  if (S_ISDIR(attributes.status.mode)) return kMaxCacheTimeout;
+  if (attributes.inode != 0 && ChooseAttributeTimeout(attributes) == 0ns) return 0ns;
+  const Duration age = ComputeAge(
+      attributes.inode != 0 ? attributes.status.change_time : entry.parent_change_time, wall_time);
   return age < kMinEntryAge ? 0ns : std::min(age, kMaxCacheTimeout);
 }
 
