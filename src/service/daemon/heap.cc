@@ -58,7 +58,10 @@ void SetHugePagesEnabled(bool is_enabled) { prctl(PR_SET_THP_DISABLE, !is_enable
 void ConfigureHeap(uint64_t memory_budget_bytes) {
   // No small object keeps the top of glibc's heap in use, so by default it would shrink after each
   // burst. Faulting a huge page in again blocks the event loop for up to several milliseconds.
-  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::clamp(memory_budget_bytes / 16, 8 * kMiB, kGiB)));
+  // The write buffers of streams, which have a quarter of the budget, fill and empty all the time.
+  const uint64_t kept_bytes =
+      memory_budget_bytes / (memory_budget_bytes <= kMaxSmallBudgetBytes ? 16 : 4);
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::clamp(kept_bytes, 8 * kMiB, kGiB)));
   mallopt(M_MMAP_THRESHOLD, 16 * kMiB);
   // malloc_trim does not return the top of any other arena.
   mallopt(M_ARENA_MAX, 1);
