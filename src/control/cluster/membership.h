@@ -17,6 +17,8 @@
 
 namespace wutong::cluster {
 
+class FootprintTracker;
+
 // Such a request waits neither for the sender's earlier requests, nor for the receiver to install
 // an epoch that starts or fences no incarnation. A controller saves each epoch before it installs
 // it.
@@ -42,6 +44,7 @@ class Membership {
   // Observes each tick before the epoch or the renewal that carries it is installed.
   virtual VersionClock& GetVersionClock() = 0;
   virtual Version GetHorizon() const = 0;
+  virtual FootprintTracker& GetFootprint() = 0;
 
   // The reference stays valid; the contents change between suspensions, and may skip epochs.
   virtual const ClusterMap& GetMap() const = 0;

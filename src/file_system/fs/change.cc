@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/member/footprint_tracker.h"
 #include "fs/snapshots/block_history.h"
 
 namespace wutong::fs {
@@ -167,6 +168,10 @@ wal::Sequence Change::Commit(Visibility visibility) {
   for (CachedInode* cached : inodes_) EncodeInode(*cached);
   const CachedInode* encoded_directory = nullptr;
   for (const BucketChange& bucket : buckets_) {
+    // Otherwise each new name would need a declaration.
+    const Inode& directory = bucket.directory->inode;
+    session_.membership.GetFootprint().AddRangesTogether(directory.stripes,
+                                                         directory.GetStripeSize(), bucket.number);
     if (!bucket.writes_inode || bucket.directory == encoded_directory) continue;
     EncodeInode(*bucket.directory);
     encoded_directory = bucket.directory;

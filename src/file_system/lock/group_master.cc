@@ -1,5 +1,6 @@
 #include "lock/group_master.h"
 
+#include "cluster/member/footprint_tracker.h"
 #include "lock/stored_locks.h"
 
 namespace wutong::lock {
@@ -7,6 +8,8 @@ namespace {
 
 // The acknowledgement of a smaller page is not worth a call.
 constexpr size_t kMinLargePageSize = 8 * kKiB;
+// Most logs are replayed by then.
+constexpr Duration kFootprintDelay = 250ms;
 
 }  // namespace
 
@@ -36,6 +39,7 @@ void GroupMaster::Stop() {
   rebuilt_.Set();
   activated_.Set();
   report_completed_.NotifyAll();
+  departed_.NotifyAll();
   collector_->AbandonRounds();
 }
 
@@ -43,6 +47,7 @@ void GroupMaster::HandleDepartures() {
   const cluster::ClusterMap& map = mastership_->membership.GetMap();
   table_->RemoveDepartedClients();
   collector_->RemoveDepartedClients();
+  departed_.NotifyAll();
   for (const Incarnation client : std::set(unreported_)) {
     if (!map.MayHoldLocks(client)) CompleteReport(client);
   }
@@ -127,6 +132,33 @@ Task<> GroupMaster::LoadFencedLocks(Self /*self*/, std::vector<Incarnation> inca
     pending_reports_[fenced].locks = *locks;
     CompleteReport(fenced);
   }
+  if (mastership_->membership.GetFootprint().IsStarted()) {
+    co_await LoadFencedFootprints(std::move(incarnations));
+  }
+}
+
+// Uses the footprint of each of `incarnations` in place of its report, if the controller has it.
+Task<> GroupMaster::LoadFencedFootprints(std::vector<Incarnation> incarnations) {
+  const auto is_awaited = [this](Incarnation fenced) {
+    return !mastership_->has_ended && !has_table_ && unreported_.contains(fenced);
+  };
+  co_await Sleep(kFootprintDelay);
+  if (std::ranges::none_of(incarnations, is_awaited)) co_return;
+  cluster::Membership& membership = mastership_->membership;
+  const auto footprints =
+      co_await membership.GetFootprint().ListFencedFootprints(mastership_->group);
+  if (!footprints) co_return;
+  for (const auto& [fenced, join_id, footprint] : *footprints) {
+    if (!std::ranges::binary_search(incarnations, fenced) || !is_awaited(fenced) ||
+        membership.GetMap().incarnations.at(fenced).join_id != join_id) {
+      continue;
+    }
+    if (IsRuleEnabled("footprint_blocks_ranges")) table_->BlockRanges(fenced, footprint.ranges);
+    std::vector<HeldLock>& locks = pending_reports_[fenced].locks;
+    for (const BlockNumber name : footprint.intent_locks) locks.push_back({name, kModeIX});
+    ++membership.GetLoop().GetMetrics().GetValue("lock_loaded_footprints_total");
+    CompleteReport(fenced);
+  }
 }
 
 // Stores the locks of those of `incarnations` whose recovery stalls.
@@ -195,6 +227,10 @@ Task<> GroupMaster::WaitForReportsOfWriters(BlockRange range) {
   }
 }
 
+Task<> GroupMaster::WaitUntilUnblocked(BlockRange range) {
+  while (!mastership_->has_ended && table_->FindBlocker(range) != 0) co_await departed_.Wait();
+}
+
 // The release that follows must not be handled unless the block is staged, so this returns only on
 // success, or when that release will be dropped.
 Task<> GroupMaster::StageBlock(Self /*self*/, Incarnation writer, Block block) {
@@ -214,6 +250,7 @@ Task<> GroupMaster::ServeRead(Self /*self*/, Incarnation client, ReadMessage rea
     co_await WaitForReportsOfWriters({read.name});
     if (read.acquires_if_absent && table_->TryAcquireAbsent(client, read)) co_return;
   }
+  if (table_->HasBlockedRanges()) co_await WaitUntilUnblocked({read.name});
   co_await collector_->Collect({read.name}, client);
   Result<Block> block = co_await mastership_->ReadBlock(read.name);
   if (!block) co_return SendPage(client, read.id, std::unexpected(std::move(block).error()));
@@ -224,6 +261,7 @@ Task<> GroupMaster::ServeRead(Self /*self*/, Incarnation client, ReadMessage rea
 
 Task<> GroupMaster::ServeScan(Self /*self*/, Incarnation client, ScanMessage scan) {
   co_await activated_.Wait();
+  if (table_->HasBlockedRanges()) co_await WaitUntilUnblocked(scan.request.range);
   if (scan.collects_from_holders && !rebuilt_.IsSet()) {
     co_await WaitForReportsOfWriters(scan.request.range);
   }
@@ -254,6 +292,7 @@ void GroupMaster::SendPage(Incarnation client, RequestId id, Result<ScanPage> pa
 LockStatus GroupMaster::GetStatus(BlockNumber name) const {
   LockStatus status = table_->GetStatus(name);
   if (!has_table_) status.unreported.assign(unreported_.begin(), unreported_.end());
+  if (const Incarnation blocker = table_->FindBlocker({name})) status.unreported.push_back(blocker);
   return status;
 }
 

@@ -58,9 +58,11 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
 
   void HandleMessageBeforeReport(Incarnation client, ClientBody& body);
   Task<> WaitForReportsOfWriters(BlockRange range);
+  Task<> WaitUntilUnblocked(BlockRange range);
   void Activate();
   void ActivateIfRebuilt();
   Task<> LoadFencedLocks(Self self, std::vector<Incarnation> incarnations);
+  Task<> LoadFencedFootprints(std::vector<Incarnation> incarnations);
   Task<> StoreFencedLocks(Self self, std::vector<Incarnation> incarnations);
   Task<> CleanUpStoredLocks(Self self);
 
@@ -72,6 +74,7 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   std::set<Incarnation> unreported_;
   std::map<Incarnation, PendingReport> pending_reports_;
   Condition report_completed_;
+  Condition departed_;  // Also notified when the mastership ends.
   bool has_requested_reports_ = false;
   bool has_table_ = false;
   Event activated_;               // Also set when the mastership ends.

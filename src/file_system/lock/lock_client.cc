@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/shrink_table.h"
+#include "cluster/member/footprint_tracker.h"
 #include "lock/lock_releaser.h"
 
 namespace wutong::lock {
@@ -23,6 +24,9 @@ class CachingLockClient final : public LockClient,
         router_(membership, owner, *this),
         releaser_(membership, owner, router_, *this) {
     cached_count_ = 0;
+    footprint_.SetPinSource([this] {
+      for (const auto& [name, lock] : locks_) AddToFootprint(name, lock->pinned);
+    });
   }
 
   Task<Result<LockPin>> Acquire(LockRequest request) override {
@@ -197,8 +201,18 @@ class CachingLockClient final : public LockClient,
     co_return co_await router_.Read(name, tag);
   }
 
+  // A peer may change what a fenced node has only read.
+  void AddToFootprint(BlockNumber name, LockRights rights) {
+    if (rights & (kWrite | kNameWrite | kDelete)) {
+      footprint_.AddRange({name, 1});
+    } else if ((rights & kIntentWrite) && IsRuleEnabled("footprint_has_intent_locks")) {
+      footprint_.AddIntentLock(name);
+    }
+  }
+
   LockPin PinRights(CachedLock& lock, LockRights requested) {
     const LockRights rights = lock.GetUsableRights() & requested;
+    AddToFootprint(lock.name, rights);
     lock.AddPins(rights);
     if (rights & kIntentWrite) lock.was_intent_write_pinned = true;
     if (rights & kOpen) lock.is_open_unused = false;
@@ -284,6 +298,8 @@ class CachingLockClient final : public LockClient,
   RequestId SendRequest(CachedLock& lock, const LockRequest& request) {
     const RequestId id = router_.IssueRequestId();
     ++request_count_;
+    // The declaration then shares this request's round trip.
+    AddToFootprint(lock.name, request.fallback != 0 ? request.fallback : request.minimum);
     lock.GetActivity().requests.push_back({id, request.minimum, request.fallback});
     router_.Send(
         GetGroupId(lock.name),
@@ -408,6 +424,7 @@ class CachingLockClient final : public LockClient,
   }
 
   cluster::Membership& membership_;
+  cluster::FootprintTracker& footprint_ = membership_.GetFootprint();
   LockOwner& owner_;
   const LockClientOptions options_;
   int64_t& cached_count_;

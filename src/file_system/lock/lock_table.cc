@@ -71,11 +71,23 @@ void LockTable::ApplyReport(Incarnation client, const std::vector<HeldLock>& loc
   }
 }
 
+void LockTable::BlockRanges(Incarnation fenced, const std::vector<BlockRange>& ranges) {
+  CHECK(!is_active_);
+  for (const BlockRange range : ranges) blocked_ranges_.emplace_back(fenced, range);
+}
+
+Incarnation LockTable::FindBlocker(BlockRange range) const {
+  for (const auto& [fenced, blocked] : blocked_ranges_) {
+    if (blocked.Contains(range.first) || range.Contains(blocked.first)) return fenced;
+  }
+  return 0;
+}
+
 // Grants and revokes what it can, and may erase `lock`.
 void LockTable::AdvanceLock(Iterator lock) {
   auto& [name, entry] = *lock;
   if (entry.is_reading || mastership_->has_ended) return;
-  if (is_active_ && entry.state.HasRequests()) {
+  if (is_active_ && entry.state.HasRequests() && FindBlocker({name}) == 0) {
     const TimePoint now = mastership_->GetTime();
     LockState::Grants grants = entry.state.TakeGrants(name, now);
     if (std::ranges::any_of(grants, NeedsBlock) ||
@@ -115,6 +127,7 @@ Task<> LockTable::GrantWithBlock(std::shared_ptr<LockTable> /*self*/, Iterator l
 }
 
 bool LockTable::TryAcquireAbsent(Incarnation client, const ReadMessage& read) {
+  if (FindBlocker({read.name}) != 0) return false;
   const auto lock = locks_.try_emplace(read.name).first;
   Entry& entry = lock->second;
   if (entry.is_reading || entry.state.HasRequests() ||
@@ -170,10 +183,12 @@ void LockTable::SendRevokes(const std::vector<LockState::Revoke>& revokes) {
 
 void LockTable::RemoveDepartedClients() {
   const cluster::ClusterMap& map = mastership_->membership.GetMap();
+  const auto is_replayed = [&map](const auto& entry) { return !map.MayHoldLocks(entry.first); };
+  const bool has_unblocked = std::erase_if(blocked_ranges_, is_replayed) > 0;
   for (auto next = locks_.begin(); next != locks_.end();) {
     const Iterator lock = next++;
     LockState& state = lock->second.state;
-    bool has_changed = false;
+    bool has_changed = has_unblocked;
     for (const LockState::Request& request : state.ListRequests()) {
       if (!map.IsLive(request.client)) has_changed |= state.RemoveRequests(request.client, 0);
     }

@@ -33,6 +33,11 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   // Makes `locks` the rights of `client`, which has rights only on `inherited_names` so far.
   void ApplyReport(Incarnation client, const std::vector<HeldLock>& locks,
                    const std::vector<BlockNumber>& inherited_names);
+  // Grants nothing in `ranges` until the log of `fenced` is replayed. Call before Activate.
+  void BlockRanges(Incarnation fenced, const std::vector<BlockRange>& ranges);
+  bool HasBlockedRanges() const { return !blocked_ranges_.empty(); }
+  // Returns an incarnation that blocks a part of `range`, or 0.
+  Incarnation FindBlocker(BlockRange range) const;
 
   // Removes the requests of incarnations that are not live, and the rights of replayed ones.
   void RemoveDepartedClients();
@@ -68,6 +73,7 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   int64_t& revoke_count_;
   uint64_t intent_write_grant_count_ = 0;  // See LockStatus.
   std::map<BlockNumber, Entry> locks_;     // Ordered, for ListWriters.
+  std::vector<std::pair<Incarnation, BlockRange>> blocked_ranges_;
   BlockNumber eviction_cursor_ = 0;
   bool is_active_ = false;
 };

@@ -14,7 +14,8 @@ constexpr size_t kMaxStagedBytes = 4 * kMiB;
 Task<> SendTable(std::shared_ptr<GroupMaster> master, cluster::NodeList receivers) {
   const Mastership& mastership = master->GetMastership();
   cluster::Membership& membership = mastership.membership;
-  if (!master->HasTable() || membership.GetMap().feature_level < kHandoverFeatureLevel ||
+  if (!master->HasTable() || master->GetTable().HasBlockedRanges() ||
+      membership.GetMap().feature_level < kHandoverFeatureLevel ||
       !IsRuleEnabled("table_handover")) {
     co_return;
   }

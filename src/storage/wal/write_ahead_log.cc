@@ -4,6 +4,8 @@
 #include <deque>
 
 #include "base/safety_rules.h"
+#include "block/block_regions.h"
+#include "cluster/member/footprint_tracker.h"
 #include "runtime/combinators.h"
 #include "wal/block_state_map.h"
 #include "wal/discard_pacing.h"
@@ -51,6 +53,7 @@ struct RetainedRecord {
   Version lowest_version = 0;
   Version highest_version = 0;
   size_t memory_bytes = 0;
+  uint64_t footprint_revision = 0;  // It covers the record's transactions.
   LogStateChanges changes;
   Buffer encoded;  // Set when the record is first sent.
   bool is_written = false;
@@ -114,6 +117,8 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     CHECK(record.encoded.empty() && version >= record.highest_version);
     record.highest_version = version;
     SetMemoryBytes(record, record.memory_bytes + size);
+    AddToFootprint(transaction);
+    record.footprint_revision = footprint_.GetRevision();
     for (const BlockRange range : transaction.discards) {
       if (range.count > 0) record.blocks.InsertJoinedTombstone(MakeTombstone(range, version));
       admission_time_ = std::max(admission_time_, loop_.GetTime()) +
@@ -203,6 +208,16 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     record_bytes_ += memory_bytes - std::exchange(record.memory_bytes, memory_bytes);
   }
 
+  // File data has no lock, and is reached only through metadata.
+  void AddToFootprint(const Transaction& transaction) {
+    const auto add_range = [this](BlockRange range) {
+      if (range.count > 0 && GetBlockIndex(range.first) < block::kFirstFileDataIndex)
+        footprint_.AddRange(range);
+    };
+    for (const auto& [number, data] : transaction.images) add_range({number, 1});
+    for (const BlockRange range : transaction.discards) add_range(range);
+  }
+
   // Returns the last record that touches `range` and is not durable, or 0.
   Sequence FindUncommitted(BlockRange range) const {
     auto record = records_.rbegin();
@@ -265,6 +280,10 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   }
 
   Task<> SendRecord(Sequence sequence) {
+    if (const uint64_t revision = GetRecord(sequence).footprint_revision;
+        !footprint_.IsDeclared(revision) && IsRuleEnabled("footprint_before_record")) {
+      co_await footprint_.WaitUntilDeclared(revision);
+    }
     RetainedRecord& record = GetRecord(sequence);
     CHECK(sequence > durable_sequence_ && sequence <= sealed_sequence_);
     if (record.encoded.empty()) EncodeRecord(sequence, record);
@@ -386,6 +405,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
 
   cluster::Membership& membership_;
   EventLoop& loop_;
+  cluster::FootprintTracker& footprint_ = membership_.GetFootprint();
   const size_t memory_budget_bytes_;
   int64_t& transaction_count_ = GetMetric("wal_transactions_total");
   int64_t& max_transaction_bytes_ = GetMetric("wal_max_transaction_bytes");

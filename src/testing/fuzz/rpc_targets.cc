@@ -1,5 +1,6 @@
 #include "block/messages.h"
 #include "cache/peer_reader.h"
+#include "cluster/footprint.h"
 #include "cluster/protocol.h"
 #include "file_lock/messages.h"
 #include "fs/caching/peer_refresh.h"
@@ -37,9 +38,11 @@ bool DecodeMessages(const Buffer& bytes) {
 // Sends a request from node 0 to the node that serves `Request`, as a member would.
 template <typename Request>
 bool SendRequest(sim::SimulatedFarm& farm, FuzzInput& input) {
-  const size_t index = Request::kMethod <= cluster::CollectEmptyReportsRequest::kMethod
-                           ? farm.FindActiveController().value_or(1)
-                           : 1;
+  constexpr bool kIsForController =
+      Request::kMethod <= cluster::CollectEmptyReportsRequest::kMethod ||
+      std::is_same_v<Request, cluster::DeclareFootprintRequest> ||
+      std::is_same_v<Request, cluster::ListFencedFootprintsRequest>;
+  const size_t index = kIsForController ? farm.FindActiveController().value_or(1) : 1;
   if (!farm.IsReady(0) || !farm.IsReady(index)) return false;
   cluster::Membership& sender = farm.GetMembership(0);
   const rpc::CallHeader header{sender.GetNodeId(), sender.GetIncarnation(),
@@ -79,7 +82,8 @@ constexpr auto kRequestTypes = ListRequestTypes<
     fsck::ScanRangesRequest, fsck::CompareReplicasRequest, fs::PendingWorkRequest,
     usage::ScanUsageRequest, monitor::ActivityReportRequest, monitor::ClusterActivityRequest,
     fsck::DiscardLostRangesRequest, fs::QueryTimeRequest, fs::SettleTimeRequest,
-    fs::EndEstimatesRequest>();
+    fs::EndEstimatesRequest, cluster::DeclareFootprintRequest,
+    cluster::ListFencedFootprintsRequest>();
 
 rpc::HelloFrame GenerateHello(FuzzInput& input) {
   const Buffer message = input.ReadIndex(2) == 0

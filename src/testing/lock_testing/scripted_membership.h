@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/member/footprint_tracker.h"
 #include "cluster/membership.h"
 
 namespace wutong::lock {
@@ -25,6 +26,7 @@ class ScriptedMembership final : public cluster::Membership {
   Incarnation GetIncarnation() const override { return incarnation_; }
   uint64_t GetTick() const override { return map_.tick; }
   cluster::VersionClock& GetVersionClock() override { return version_clock_; }
+  cluster::FootprintTracker& GetFootprint() override { return footprint_; }
   const cluster::ClusterMap& GetMap() const override { return map_; }
   void AddMapObserver(std::function<void(const std::vector<GroupId>&)> observer) override {
     observers_.push_back(std::move(observer));
@@ -75,6 +77,7 @@ class ScriptedMembership final : public cluster::Membership {
   cluster::ClusterMap map_;
   std::map<NodeId, Address> addresses_;
   cluster::VersionClock version_clock_;
+  cluster::FootprintTracker footprint_;  // Never started.
   std::vector<std::function<void(const std::vector<GroupId>&)>> observers_;
   Condition changed_;
   bool has_lease_ = true;

@@ -49,6 +49,7 @@ FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
     }
   }
   if (seed >= kFirstDegradedSeed && random.GenerateBool()) node.journal_bytes = 256 * kKiB;
+  if (seed / 10'000'000 % 10 == 9) options.footprint_min_disk_count = 0;
   Log(LogLevel::kInfo,
       "node_count={} diskless_node_count={} replica_count={} backfill_delay_s={} "
       "lock_master_bytes={} log_bytes={} file_system_bytes={} uses_name_locks={} stripe_count={} "

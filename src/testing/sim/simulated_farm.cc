@@ -1,9 +1,9 @@
 #include "sim/simulated_farm.h"
 
-#include "cluster/controller/exit_reports.h"
-
 #include <fmt/ranges.h>
 
+#include "cluster/controller/exit_reports.h"
+#include "cluster/member/footprint_tracker.h"
 #include "node/node_check_source.h"
 
 namespace wutong::sim {
@@ -55,6 +55,8 @@ void SimulatedFarm::StartNode(size_t index) {
                                         std::move(store));
   };
   environment.create_block_client = [this](cluster::Membership& membership) {
+    if (const auto count = options_.footprint_min_disk_count)
+      membership.GetFootprint().SetMinDiskCount(*count);
     return last_copy_checker_.WrapClient(membership, block::CreateBlockClient(membership));
   };
   if (IsController(index)) {

@@ -20,6 +20,7 @@ struct FarmOptions {
   node::NodeOptions node;  // The names and addresses are filled in.
   size_t rack_count = 0;   // If not 0, node i is in failure domain i % rack_count.
   bool are_diskless_nodes_ephemeral = false;
+  std::optional<size_t> footprint_min_disk_count;  // If set, replaces that of FootprintTracker.
 };
 
 // A whole cluster of production nodes in one simulator.

@@ -138,6 +138,8 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
   Serve(&ActiveController::HandleOperatorChange);
   Serve(&ActiveController::HandlePublishEmptyReport);
   Serve(&ActiveController::HandleCollectEmptyReports);
+  Serve(&ActiveController::HandleDeclareFootprint);
+  Serve(&ActiveController::HandleListFencedFootprints);
 }
 
 template <typename Request>
@@ -247,6 +249,7 @@ TermUpdate ActiveController::PrepareUpdate() {
   if (has_new_tick) {
     ++draft_.tick;
     relay_.RemoveExpiredReports();
+    footprints_.RemoveReplayedIncarnations(draft_);
     next_tick_time_ = std::clamp(next_tick_time_ + kTickInterval, now, now + kTickInterval);
   }
 
@@ -356,6 +359,7 @@ void ActiveController::Restore(ClusterMap map) {
   draft_.keyring.version += kKeyringVersionJump;
   disk_reports_.RecordRestoredMap(draft_);
   detector_ = {};
+  footprints_ = {};
   old_disk_incarnations_.clear();
   is_draft_edited_ = true;
   for (const auto& [id, node] : draft_.nodes) {
@@ -691,6 +695,27 @@ Task<Result<CollectedEmptyReports>> ActiveController::HandleCollectEmptyReports(
   CO_TRY(CheckVerified());
   if (!IsLiveSender(header)) co_return MakeFencedError(header);
   co_return co_await relay_.CollectReports(std::move(request));
+}
+
+// Only a change of term needs a round. A later term knows no footprint until its node has left this
+// one, so what a controller accepts after the loss of its term misleads nobody.
+Task<Result<uint64_t>> ActiveController::HandleDeclareFootprint(rpc::CallHeader header,
+                                                                DeclareFootprintRequest request) {
+  if (request.term_id != term_.GetId()) {
+    co_await WaitForRound(/*is_urgent=*/true);
+  } else if (IsLiveSender(header) &&
+             request.join_id == draft_.incarnations.at(header.sender).join_id) {
+    footprints_.ApplyDeclaration(header.sender, std::move(request));
+  } else {
+    co_return MakeFencedError(header);
+  }
+  co_return term_.GetId();
+}
+
+Task<Result<std::vector<FencedFootprint>>> ActiveController::HandleListFencedFootprints(
+    rpc::CallHeader /*header*/, ListFencedFootprintsRequest request) {
+  CO_TRY(CheckVerified());
+  co_return footprints_.ListFencedFootprints(term_.GetMap(), request.group);
 }
 
 }  // namespace wutong::cluster

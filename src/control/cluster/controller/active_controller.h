@@ -8,6 +8,7 @@
 #include "cluster/controller/controller_term.h"
 #include "cluster/controller/ephemeral_expiry.h"
 #include "cluster/controller/failure_detector.h"
+#include "cluster/controller/footprint_registry.h"
 #include "cluster/controller/leave_coordinator.h"
 #include "cluster/controller/map_verifier.h"
 #include "cluster/controller/node_reports.h"
@@ -52,6 +53,10 @@ class ActiveController {
                                                             PublishEmptyReportRequest request);
   Task<Result<CollectedEmptyReports>> HandleCollectEmptyReports(rpc::CallHeader header,
                                                                 CollectEmptyReportsRequest request);
+  Task<Result<uint64_t>> HandleDeclareFootprint(rpc::CallHeader header,
+                                                DeclareFootprintRequest request);
+  Task<Result<std::vector<FencedFootprint>>> HandleListFencedFootprints(
+      rpc::CallHeader header, ListFencedFootprintsRequest request);
 
   // Returns false if the node cannot join yet. The request has waited here for `delay`.
   Result<bool> MayAdmit(const JoinRequest& request, Duration delay);
@@ -92,6 +97,7 @@ class ActiveController {
   NodeReports reports_;
   DiskReports disk_reports_;
   ReportRelay relay_;
+  FootprintRegistry footprints_;
   MergeTimers merge_timers_;
   // The live incarnations that a witness has shown to serve an old copy of a disk.
   std::set<Incarnation> old_disk_incarnations_;

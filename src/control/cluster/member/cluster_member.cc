@@ -200,6 +200,19 @@ Task<Result<CollectedEmptyReports>> ClusterMember::CollectEmptyReports(
                          kRelayTimeout);
 }
 
+void ClusterMember::UpdateFootprintTracker() {
+  if (std::exchange(footprint_relay_, GetRelayId()) != GetRelayId()) footprint_.RequestRefresh();
+  if (!footprint_.ShouldStart(map_) || !HasLease() || scope_.IsClosed()) return;
+  const auto declare = [this](DeclareFootprintRequest request) {
+    request.join_id = join_id_;
+    return link_->Call(MakeHeader(0), std::move(request));
+  };
+  const auto list_fenced = [this](GroupId group) {
+    return link_->Call(MakeHeader(0), ListFencedFootprintsRequest{group});
+  };
+  footprint_.Start(*this, {declare, list_fenced});
+}
+
 bool ClusterMember::IsReadyForRequest(const rpc::CallHeader& header) const {
   return header.epoch <= map_.epoch && !request_queues_.contains(header.sender);
 }
@@ -336,6 +349,7 @@ Task<> ClusterMember::SendHeartbeats() {
   while (!fenced_.IsSet()) {
     ProbeStalledPeers();
     RepublishEmptyReports();
+    UpdateFootprintTracker();
     if (options_.connects_in_advance && HasLease()) ConnectToNextPeers();
     // Bound sources and map observers belong to components, which end with the scope.
     if (!scope_.IsClosed()) lower_bound_ = version_clock_.GetLowerBound();

@@ -9,6 +9,7 @@
 #include "cluster/map/map_persister.h"
 #include "cluster/member/controller_link.h"
 #include "cluster/member/counter_witness.h"
+#include "cluster/member/footprint_tracker.h"
 #include "cluster/member/join.h"
 #include "cluster/member/latency_monitor.h"
 #include "cluster/member/next_map_saver.h"
@@ -35,6 +36,7 @@ class ClusterMember final : public Membership {
   uint64_t GetTick() const override { return tick_; }
   VersionClock& GetVersionClock() override { return version_clock_; }
   Version GetHorizon() const override { return horizon_; }
+  FootprintTracker& GetFootprint() override { return footprint_; }
 
   const ClusterMap& GetMap() const override { return map_; }
   void AddMapObserver(std::function<void(const std::vector<GroupId>&)> observer) override {
@@ -73,6 +75,7 @@ class ClusterMember final : public Membership {
   void RepublishEmptyReports();
   Task<> RepublishEmptyReport(PublishedReport published);
   Task<Result<rpc::EmptyResponse>> SendEmptyReport(EmptyReport report);
+  void UpdateFootprintTracker();
 
   bool IsReadyForRequest(const rpc::CallHeader& header) const override;
   Task<> WaitUntilReadyForRequest(rpc::CallHeader header) override;
@@ -108,6 +111,8 @@ class ClusterMember final : public Membership {
   // The senders that have requests waiting for an epoch.
   std::map<Incarnation, Semaphore> request_queues_;
   std::vector<PublishedReport> published_reports_;
+  FootprintTracker footprint_;
+  RelayId footprint_relay_;  // As of its last refresh.
   uint64_t change_sequence_ = 0;
   uint64_t connect_offset_ = 0;  // From this node's id to the last that ConnectToNextPeers visited.
   Condition changed_;
