@@ -45,12 +45,19 @@ groups:
         annotations:
           summary: "The cluster has no free space, so writes fail"
           description: "Delete files, or add disks."
+      - alert: WutongQuotaExceeded
+        expr: max(wutong_cluster_warning{code="QUOTA_EXCEEDED"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A directory has exceeded its quota, so new files in it fail"
+          description: "Run 'wutong quota list'. Delete files, or raise the limit."
       # Every warning that is not planned, and that no other rule covers.
       - alert: WutongHealthWarning
         expr: >-
           max by (code) (wutong_cluster_warning{
             code!~"NO_CONTROLLER|GROUPS_UNAVAILABLE|GROUPS_DEGRADED|NODE_DOWN|CONTROLLER_DOWN",
-            code!~"RECOVERY_PENDING|NODE_SLOW|CLUSTER_FULL|NODE_IN_MAINTENANCE"}) == 1
+            code!~"RECOVERY_PENDING|NODE_SLOW|CLUSTER_FULL|QUOTA_EXCEEDED|NODE_IN_MAINTENANCE"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -13,6 +13,7 @@
 #include "fs/files/staged_appends.h"
 #include "fs/names/directory_times.h"
 #include "fs/permissions.h"
+#include "fs/quotas/quota_rules.h"
 #include "fs/snapshots/block_history.h"
 #include "fs/snapshots/exclusion.h"
 
@@ -236,6 +237,10 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
   if ((mode & kZeroingModes) == 0) {
+    if (offset + size > kUnlimitedFilePrefixSize) {
+      const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, file.inode));
+      CO_TRY(CheckQuotaForWrite(session, locked.GetInode(), offset + size));
+    }
     CO_TRY(co_await PreallocateRange(session, file, {offset, offset + size}, pending.call));
     CO_TRY(co_await session.space.WaitForUpdateSpace(file.inode));
   } else {

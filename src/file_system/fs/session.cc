@@ -1,5 +1,7 @@
 #include "fs/session.h"
 
+#include "fs/quotas/retagging.h"
+
 namespace wutong::fs {
 
 Session::Session(cluster::Membership& membership, block::BlockClient& blocks,
@@ -14,7 +16,9 @@ Session::Session(cluster::Membership& membership, block::BlockClient& blocks,
       file_locks(file_locks),
       open_files(open_files),
       options(options),
-      local_server(local_server) {}
+      local_server(local_server) {
+  ServeRetagging(*this);
+}
 
 Timestamp Session::GetTimestamp() const {
   const Duration time = loop.GetWallTime();

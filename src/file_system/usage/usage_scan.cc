@@ -3,15 +3,13 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "block/partial_scan.h"
-#include "fs/caching/metadata_reader.h"
 #include "fs/space/serial_numbers.h"
-#include "fs/stored_size.h"
 #include "runtime/combinators.h"
+#include "usage/inode_usage.h"
 
 namespace wutong::usage {
 namespace {
 
-constexpr uint64_t kSectorSize = 512;
 // A foreground request can wait behind this many blocks, in the event loop and on the disk.
 constexpr uint32_t kScanBlockCount = 256;
 // Bounds a page to 1 MiB.
@@ -27,12 +25,7 @@ class PageBuilder {
   explicit PageBuilder(int64_t min_change_seconds) : min_change_seconds_(min_change_seconds) {}
 
   Result<> AddBlock(const Block& block) {
-    const BlockNumber number = block.range.first;
-    if ((number != fs::kRootInode && !fs::FindRegion(GetBlockIndex(number))) ||
-        Decoder(block.data).ReadValue<uint8_t>() != fs::Inode::kFormatTag) {
-      return {};
-    }
-    AddInode(number, TRY(fs::DecodeBlock<fs::Inode>(block)));
+    if (const auto inode = TRY(DecodeLinkedInode(block))) AddInode(block.range.first, *inode);
     return {};
   }
 
@@ -49,12 +42,10 @@ class PageBuilder {
  private:
   void AddInode(fs::InodeNumber number, const fs::Inode& inode) {
     const fs::InodeStatus& status = inode.status;
-    if (status.link_count == 0) return;
     InodeUsage row{number, fs::PackSerialNumber(number).value_or(0), {inode.parent, status.uid}};
     if (status.change_time.seconds >= min_change_seconds_) {
       const bool is_directory = inode.IsDirectory();
-      row.owned.usage = {.allocated_bytes = (fs::GetStoredBytes(inode) + kSectorSize - 1) /
-                                            kSectorSize * kSectorSize,
+      row.owned.usage = {.allocated_bytes = ComputeAllocatedBytes(inode),
                          .apparent_bytes = status.size,
                          .file_count = is_directory ? 0U : 1U,
                          .directory_count = is_directory ? 1U : 0U};

@@ -12,6 +12,7 @@
 #include "daemon/demoted_members.h"
 #include "daemon/disk_commands.h"
 #include "daemon/node_set_commands.h"
+#include "daemon/quota_commands.h"
 #include "daemon/stop_request.h"
 #include "daemon/usage_commands.h"
 #include "fuse/policy/timeouts.h"
@@ -193,6 +194,7 @@ AdminCommands MakeAdminCommands(AdminContext context) {
                          {"remove", action(DeleteNode)}};
   commands.merge(MakeCheckCommands(context.node, context.config));
   commands.merge(MakeUsageCommands(context.node, context.config));
+  commands.merge(MakeQuotaCommands(context.node, context.config));
   commands.merge(MakeDiskCommands(context.node));
   commands.merge(MakeNodeSetCommands(context.node));
   commands.merge(MakeMonitorCommands(context.monitor));

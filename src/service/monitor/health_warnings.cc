@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/controller/slow_node_detector.h"
+#include "monitor/quota_warnings.h"
 #include "monitor/storage_warnings.h"
 
 namespace wutong::monitor {
@@ -234,6 +235,7 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
                      });
                    });
   std::ranges::move(ListStorageWarnings(status), std::back_inserter(warnings));
+  std::ranges::move(ListQuotaWarnings(status.quotas), std::back_inserter(warnings));
   AddUpgradeWarnings(status, warnings);
   AddKeyWarnings(status, warnings);
   return warnings;

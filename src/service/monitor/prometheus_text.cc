@@ -6,6 +6,7 @@
 #include "cluster/controller/slow_node_detector.h"
 #include "monitor/health_warnings.h"
 #include "monitor/metric_catalog.h"
+#include "monitor/quota_warnings.h"
 #include "monitor/storage_warnings.h"
 
 namespace wutong::monitor {
@@ -137,6 +138,13 @@ std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status) {
                    status->pending_recoveries.size());
   writer.AddScalar("cluster_resync_remaining_bytes", "Estimated bytes that resync must still copy.",
                    status->resync.remaining_bytes);
+  writer.BeginFamily("cluster_quotas", "Quotas of directories, by state.");
+  using enum cluster::QuotaState;
+  for (const cluster::QuotaState state : {kOk, kNearLimit, kExceeded, kFarExceeded}) {
+    writer.AddSample(FormatLabel("state", GetQuotaStateName(state)),
+                     std::ranges::count(status->quotas.records, state,
+                                        [](const auto& entry) { return entry.second.state; }));
+  }
   writer.BeginFamily("cluster_node_slow", "1 for each node that is demoted, with the cause.");
   for (const cluster::NodeStatus& node : status->nodes) {
     if (!node.record.slowness.IsSlow()) continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/combinators.h"
+#include "usage/quota_service.h"
 #include "usage/usage_scan.h"
 
 namespace wutong::node {
@@ -233,6 +234,7 @@ void Node::BeginIncarnation(std::unique_ptr<cluster::Membership> joined) {
                                             {.memory_budget_bytes = budget_.log_bytes});
   file_system_->Attach(membership, *components.block_client, components.block_server.get(),
                        *components.log);
+  usage::ServeQuotas(membership, *components.block_client, *components.block_server, *file_system_);
   membership.GetScope().Spawn(TrackControllers(membership));
   ++environment_.loop.GetMetrics().GetValue("node_incarnations_total");
   state_changed_.NotifyAll();

@@ -2,6 +2,7 @@
 
 #include "bench/bench_commands.h"
 #include "cli/command.h"
+#include "cli/quota_command.h"
 #include "cli/snapshot_command.h"
 
 namespace {
@@ -36,6 +37,7 @@ int main(int argc, char** argv) {
   wutong::cli::AddRemoveCommand(app);
   wutong::cli::AddDfCommand(app);
   wutong::cli::AddDuCommand(app);
+  wutong::cli::AddQuotaCommands(app);
   wutong::cli::AddInfoCommand(app);
   wutong::cli::AddDoctorCommand(app);
   wutong::cli::AddSnapshotCommands(app);

@@ -11,6 +11,7 @@
 #include "fs/files/redundancy.h"
 #include "fs/files/staged_appends.h"
 #include "fs/permissions.h"
+#include "fs/quotas/quota_rules.h"
 
 namespace wutong::fs {
 namespace {
@@ -119,6 +120,9 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   const uint64_t file_size = MakeAttributes(session, locked).status.size;
   const uint64_t offset = request.offset.value_or(file_size);
   if (offset > kMaxFileSize - request.data.size()) co_return MakePosixError(EFBIG);
+  if (!request.writeback_check) {
+    CO_TRY(CheckQuotaForWrite(session, locked.GetInode(), offset + request.data.size()));
+  }
   if (file_size != request.expected_append_offset.value_or(file_size))
     co_return MakePosixError(EINTR);
   file.RecordVersions(locked.GetInode());

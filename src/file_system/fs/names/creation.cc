@@ -8,6 +8,7 @@
 #include "fs/names/name_locks.h"
 #include "fs/names/naming_flush.h"
 #include "fs/permissions.h"
+#include "fs/quotas/quota_rules.h"
 #include "fs/repair.h"
 #include "fs/snapshots/exclusion.h"
 
@@ -106,6 +107,7 @@ class NameInsertion {
       session_.names.Insert(child.number, {parent_, name_});
     }
     UpdateExclusion(child, GetLocked(parent_).GetInode());
+    TagNewLink(session_, child.inode, GetLocked(parent_).GetInode());
     Change change(session_);
     change.PutInode(child);
     names_.SetEntry(change, 0, child.number, child.inode.status.mode & S_IFMT);
@@ -170,7 +172,9 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
   const LockedInode child =
       CO_TRY(co_await insertion.LockNewInodeAndName(number, S_ISDIR(request.mode)));
   CO_TRY(insertion.CheckCall(pending.call));
-  child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
+  const Inode& directory = insertion.GetLocked(parent).GetInode();
+  if (!may_use_reserve) CO_TRY(CheckQuotaForCreation(session, directory));
+  child.GetInode() = BuildInode(session, request, directory);
   co_return co_await insertion.CommitDurably(child, pending);
 }
 
@@ -200,6 +204,7 @@ Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const 
   NameInsertion insertion(session, parent, name);
   const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName());
   CO_TRY(insertion.CheckCall(pending.call));
+  CO_TRY(CheckQuotaForCreation(session, insertion.GetLocked(parent).GetInode()));
   const InodeNumber number = child.cached->number;
 
   handle = CO_TRY(session.open_files.AddHandle(number, true));

@@ -11,6 +11,7 @@
 #include "fs/names/name_locks.h"
 #include "fs/names/naming_flush.h"
 #include "fs/names/removal.h"
+#include "fs/quotas/quota_rules.h"
 #include "fs/snapshots/exclusion.h"
 
 namespace wutong::fs {
@@ -93,6 +94,7 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
   if (request.mode == RenameMode::kExchange) {
     names.SetEntry(change, kSource, target->number, target->inode.status.mode & S_IFMT);
     UpdateExclusion(*target, names.GetLocked(request.source_parent).GetInode());
+    InheritQuota(session, target->inode, names.GetLocked(request.source_parent).GetInode());
     MoveInode(session, change, *target, request.source_parent, request.source_name);
   } else {
     names.SetEntry(change, kSource, 0);
@@ -102,6 +104,7 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
   }
   names.SetEntry(change, kTarget, source.number, source.inode.status.mode & S_IFMT);
   UpdateExclusion(source, names.GetLocked(request.target_parent).GetInode());
+  InheritQuota(session, source.inode, names.GetLocked(request.target_parent).GetInode());
   MoveInode(session, change, source, request.target_parent, request.target_name);
   return change.Commit();
 }

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "cluster/membership.h"
+#include "fs/node_file_system.h"
+#include "usage/quota_messages.h"
+
+namespace wutong::usage {
+
+// The node that collects. Requires a map with a live node.
+NodeId ChooseCollector(const cluster::ClusterMap& map);
+
+// While this node is the collector, adds up the reports of all primaries, and changes the states of
+// quotas in the map. It stores nothing, so any node can take over.
+class QuotaCollector {
+ public:
+  QuotaCollector(cluster::Membership& membership, fs::NodeFileSystem& file_system)
+      : membership_(membership), map_(membership.GetMap()), file_system_(file_system) {}
+
+  // These never return. The second can stall for a directory's lock.
+  Task<> CollectReports();
+  Task<> FollowDirectories();
+
+  QuotaUsageRequest::Response ListUsage() const;
+
+ private:
+  struct Location {
+    std::string path;
+    std::vector<QuotaId> enclosing_quotas;
+  };
+  struct Quota {
+    std::optional<Location> location;
+    bool has_tried_location = false;
+    // Of the last round that has covered every group, or a later lower bound that is higher.
+    QuotaSum sum;
+    std::optional<TimePoint> complete_time;  // When the counts of that round had started.
+    TimePoint pending_time;                  // When it last had a directory to retag.
+  };
+  struct Round {
+    QuotaSums sums;
+    TimePoint start_time;
+    bool is_complete = false;
+  };
+  // By inode: the parent and name of a directory, or nullopt if it has been removed.
+  using Parents = std::map<fs::InodeNumber, std::optional<std::pair<fs::InodeNumber, std::string>>>;
+
+  bool IsCollector() const;
+  Task<Round> RunRound();
+  void RecordRound(const Round& round);
+  // Adds the sum of each quota to those of the enclosing ones.
+  QuotaSums SumNestedQuotas() const;
+  cluster::UpdateQuotas PlanUpdates() const;
+  // Returns nullopt if `directory` has been removed.
+  Task<Result<std::optional<Location>>> LocateDirectory(fs::InodeNumber directory,
+                                                        Parents& parents) const;
+
+  cluster::Membership& membership_;
+  const cluster::ClusterMap& map_;
+  fs::NodeFileSystem& file_system_;
+  std::map<QuotaId, Quota> quotas_;
+};
+
+}  // namespace wutong::usage

@@ -1,0 +1,276 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "fs/quotas/quota_rules.h"
+#include "sim/small_farm.h"
+#include "usage/quota_service.h"
+
+namespace wutong::sim {
+namespace {
+
+using cluster::QuotaState;
+using Totals = std::pair<uint64_t, uint64_t>;  // Bytes and inodes.
+
+constexpr Duration kMaxLag = 20s;
+
+class QuotaFarm : public SmallFarm {
+ public:
+  explicit QuotaFarm(FarmOptions options = {}) : SmallFarm(std::move(options)) {}
+
+  fs::InodeNumber Resolve(const std::string& path) {
+    return Call(0, &PathClient::GetAttributes, path).inode;
+  }
+  void SetQuota(const std::string& path, uint64_t byte_count, uint64_t inode_count = 0) {
+    const cluster::SetQuota change{Resolve(path), path, byte_count, inode_count};
+    ASSERT_TRUE(RunTask(0, usage::ChangeQuota(GetMembership(0), change)));
+  }
+  void RemoveQuota(const std::string& path) {
+    const cluster::RemoveQuota change{GetTable().FindByDirectory(Resolve(path))};
+    ASSERT_TRUE(RunTask(0, usage::ChangeQuota(GetMembership(0), change)));
+  }
+  const cluster::QuotaTable& GetTable() { return GetMembership(0).GetMap().quotas; }
+  usage::ListedQuota GetQuota(const std::string& path) {
+    for (const auto& quota : RunTask(0, usage::ListQuotas(GetMembership(0))).value()) {
+      if (quota.record.path == path) return quota;
+    }
+    ADD_FAILURE() << "no quota has path " << path;
+    return {};
+  }
+  // Waits until the count has ended.
+  Totals GetTotals(const std::string& path) {
+    RunFor(kMaxLag);
+    for (int attempt = 0; attempt < 100; ++attempt, RunFor(1s)) {
+      const std::optional<usage::QuotaUsage> usage = GetQuota(path).usage;
+      if (usage && !usage->is_counting) return {usage->byte_count, usage->inode_count};
+    }
+    ADD_FAILURE() << "the count of " << path << " does not end";
+    return {};
+  }
+  Totals Walk(const std::string& path) {
+    const fs::InodeStatus status = Call(0, &PathClient::GetAttributes, path).status;
+    Totals totals{(status.allocated_bytes + 511) / 512 * 512, 1};
+    if (!S_ISDIR(status.mode)) return totals;
+    for (const std::string& name : Call(0, &PathClient::ListDirectory, path)) {
+      const Totals child = Walk(fmt::format("{}/{}", path == "/" ? "" : path, name));
+      totals = {totals.first + child.first, totals.second + child.second};
+    }
+    return totals;
+  }
+  bool IsCountRight(const std::string& path) { return GetTotals(path) == Walk(path); }
+
+  void MakeTree(const std::string& path, int depth, int file_count = 3) {
+    Call(1, &PathClient::MakeDirectory, path);
+    for (int i = 0; i < file_count; ++i) {
+      Call(i % 3, &PathClient::WriteFile, fmt::format("{}/{}", path, i),
+           std::string(i % 5 * 5000, 'x'));
+    }
+    for (int i = 0; depth > 0 && i < 2; ++i) {
+      MakeTree(fmt::format("{}/d{}", path, i), depth - 1, file_count);
+    }
+  }
+  void Move(const std::string& source, const std::string& target) {
+    Call(2, &PathClient::Rename, source, target, fs::RenameMode::kReplace);
+  }
+  int TryCreate(size_t index, const std::string& directory) {
+    return GetErrno(TryCall(index, &PathClient::WriteFile,
+                            fmt::format("{}/new{}", directory, ++name_count_), ""));
+  }
+
+ private:
+  int name_count_ = 0;
+};
+
+TEST(QuotaTest, StopsOnlyNewFilesOfItsOwnTree) {
+  QuotaFarm farm;
+  farm.MakeTree("/show", 1);
+  farm.MakeTree("/other", 0);
+  farm.SetQuota("/show", kMiB);
+  EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+  const fs::HandleId frame = farm.Call(1, &PathClient::Open, "/show/d0/.tmp", O_WRONLY | O_CREAT);
+  farm.FillFile(2, "/show/d1/large", kMiB, 2 * kMiB);
+  farm.RunFor(kMaxLag);
+
+  for (size_t index = 0; index < farm.GetNodeCount(); ++index) {
+    EXPECT_EQ(farm.TryCreate(index, "/show/d0"), EDQUOT);
+    EXPECT_EQ(farm.TryCreate(index, "/other"), 0);
+  }
+  EXPECT_EQ(GetErrno(farm.TryCall(1, &PathClient::MakeDirectory, "/show/d2")), EDQUOT);
+  EXPECT_EQ(GetErrno(farm.TryCall(1, &PathClient::Write, frame, fs::kUnlimitedFilePrefixSize, "x")),
+            EDQUOT);
+  farm.Call(1, &PathClient::Write, frame, 0, "frame");
+  farm.Call(1, &PathClient::Close, frame);
+  farm.Move("/show/d0/.tmp", "/show/d0/frame");
+
+  farm.Call(3, &PathClient::Unlink, "/show/d1/large");
+  farm.RunFor(kMaxLag);
+  EXPECT_EQ(farm.TryCreate(1, "/show/d0"), 0);
+  EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+  farm.ExpectClean();
+}
+
+TEST(QuotaTest, StatesFollowTheLimits) {
+  QuotaFarm farm;
+  farm.MakeTree("/show", 0, 19);
+  for (const auto [limit, state] : {std::pair(100, QuotaState::kOk),
+                                    {22, QuotaState::kNearLimit},
+                                    {20, QuotaState::kExceeded},
+                                    {1, QuotaState::kExceeded},
+                                    {0, QuotaState::kOk}}) {
+    farm.SetQuota("/show", 0, limit);
+    farm.RunFor(kMaxLag);
+    EXPECT_EQ(farm.GetQuota("/show").record.state, state) << limit;
+  }
+  const Epoch epoch = farm.GetLatestMap().epoch;
+  farm.TryCreate(1, "/show");
+  farm.RunFor(kMaxLag);
+  EXPECT_EQ(farm.GetLatestMap().epoch, epoch);
+}
+
+TEST(QuotaTest, MovedTreeCountsAtItsNewPlace) {
+  ExpectRuleIsNeeded("quota_marks_moved_directory", [] {
+    QuotaFarm farm;
+    for (const char* path : {"/first", "/second", "/free"}) farm.MakeTree(path, 2);
+    farm.SetQuota("/first", kGiB);
+    farm.SetQuota("/second", kGiB);
+    farm.RunFor(kMaxLag);
+    farm.Move("/first/d0", "/second/moved");
+    farm.Move("/second/d1", "/free/moved");
+    farm.Move("/free/d0", "/first/moved");
+    farm.Move("/free/2", "/first/file");
+    farm.Call(1, &PathClient::Rename, "/first/d1", "/second/1", fs::RenameMode::kExchange);
+    return farm.IsCountRight("/first") && farm.IsCountRight("/second");
+  });
+}
+
+TEST(QuotaTest, TreeThatMovesAgainDuringItsRetaggingIsRetaggedAgain) {
+  ExpectRuleIsNeeded("quota_keeps_later_mark", [] {
+    QuotaFarm farm;
+    farm.MakeTree("/tree", 0, 1000);
+    for (const char* path : {"/first", "/second"}) {
+      farm.MakeTree(path, 0);
+      farm.SetQuota(path, kGiB);
+    }
+    farm.RunFor(kMaxLag);
+    std::vector<fs::InodeNumber> files;
+    files.reserve(10);
+    for (int i = 0; i < 10; ++i) files.push_back(farm.Resolve(fmt::format("/tree/{}", i)));
+    const auto is_tagged = [&](fs::InodeNumber file) {
+      const Block block = farm.RunTask(0, farm.GetFileSystem(0).ReadMetadataBlock(file)).value();
+      return DecodeTagged<fs::Inode>(block.data).value().quota.id != 0;
+    };
+    farm.Move("/tree", "/first/tree");
+    while (std::ranges::none_of(files, is_tagged)) farm.RunFor(1ms);
+    farm.Move("/first/tree", "/second/tree");
+    return farm.IsCountRight("/first") && farm.IsCountRight("/second");
+  });
+}
+
+TEST(QuotaTest, LinkOutsideEveryQuotaChangesNothing) {
+  QuotaFarm farm;
+  farm.MakeTree("/show", 0);
+  farm.SetQuota("/show", kGiB);
+  farm.Call(1, &PathClient::WriteFile, "/outside", "frame");
+  farm.RunFor(kMaxLag);
+  farm.Call(1, &PathClient::Link, "/show/2", "/link");
+  farm.Call(1, &PathClient::Link, "/outside", "/show/frame");
+  farm.Call(1, &PathClient::Unlink, "/outside");
+  EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+}
+
+TEST(QuotaTest, EnclosingQuotaIncludesAndLimitsNestedOnes) {
+  QuotaFarm farm;
+  farm.MakeTree("/shows", 2);
+  farm.SetQuota("/shows/d0", kGiB);
+  farm.SetQuota("/", 0, 10);
+  EXPECT_EQ(farm.GetTotals("/"), farm.Walk("/"));
+  EXPECT_EQ(farm.GetTotals("/shows/d0"), farm.Walk("/shows/d0"));
+  EXPECT_EQ(farm.TryCreate(1, "/shows/d0/d1"), EDQUOT);
+  farm.RemoveQuota("/shows/d0");
+  EXPECT_EQ(farm.GetTotals("/"), farm.Walk("/"));
+  farm.RemoveQuota("/");
+  farm.RunFor(1s);
+  EXPECT_EQ(farm.TryCreate(1, "/shows/d0/d1"), 0);
+  farm.SetQuota("/shows", kGiB);
+  EXPECT_EQ(farm.GetTotals("/shows"), farm.Walk("/shows"));
+}
+
+TEST(QuotaTest, FollowsItsDirectoryUntilThatIsRemoved) {
+  QuotaFarm farm;
+  farm.MakeTree("/show", 0, 0);
+  farm.SetQuota("/show", kGiB);
+  farm.Move("/show", "/renamed");
+  EXPECT_EQ(farm.GetTotals("/renamed").second, 1);
+  farm.Call(1, &PathClient::RemoveDirectory, "/renamed");
+  EXPECT_TRUE(farm.WaitUntil([&] { return farm.GetTable().records.empty(); }));
+}
+
+TEST(QuotaTest, CountReadsOnlyChangedInodes) {
+  QuotaFarm farm;
+  farm.MakeTree("/show", 0, 500);
+  farm.SetQuota("/show", kGiB);
+  farm.GetTotals("/show");
+  const int64_t read_count = farm.SumMetric("quota_counted_inodes_total");
+  for (int i = 0; i < 10; ++i, farm.RunFor(4s)) farm.TryCreate(1, "/show");
+  farm.RunFor(1min);
+  EXPECT_LT(farm.SumMetric("quota_counted_inodes_total") - read_count, 40);
+}
+
+TEST(QuotaTest, UnavailableGroupsDoNotLiftALimit) {
+  ExpectRuleIsNeeded("quota_needs_every_group", [] {
+    QuotaFarm farm({.node_count = 6});
+    farm.MakeTree("/show", 0, 0);
+    for (int i = 0; i < 60; ++i) farm.TryCreate(i % 6, "/show");
+    farm.SetQuota("/show", 0, 61);
+    farm.RunFor(kMaxLag);
+    for (const size_t index : {3, 4, 5}) farm.KillNode(index);
+    farm.RunFor(1min);
+    return farm.GetTable().records.begin()->second.enforced_state == QuotaState::kExceeded;
+  });
+}
+
+class QuotaFaultTest : public testing::TestWithParam<uint64_t> {};
+
+// One of the rounds ends with a power loss of all nodes.
+TEST_P(QuotaFaultTest, UsageEqualsAWalkAfterCrashesAndMoves) {
+  QuotaFarm farm({.seed = GetParam(), .node_count = 5});
+  Random random(GetParam());
+  const std::vector<std::string> tops{"/first", "/second", "/free"};
+  for (const std::string& top : tops) farm.MakeTree(top, 3);
+  farm.MakeTree("/first/d0/shared", 0, 100);
+  farm.SetQuota("/first", kGiB);
+  farm.SetQuota("/second", kGiB);
+  const auto choose_directory = [&] {
+    std::string path = tops[random.GenerateIndex(tops.size())];
+    for (uint64_t depth = random.GenerateIndex(3); depth > 0; --depth) {
+      path += fmt::format("/d{}", random.GenerateIndex(2));
+    }
+    return path;
+  };
+  for (int round = 0; round < 6; ++round) {
+    for (int step = 0; step < 20; ++step) {
+      const size_t index = random.GenerateIndex(farm.GetNodeCount());
+      const std::string name = fmt::format("/{}", random.GenerateIndex(5));
+      farm.StartCall(index, &PathClient::WriteFile, choose_directory() + name,
+                     std::string(random.GenerateIndex(20'000), 'x'));
+      farm.StartCall(index, &PathClient::Unlink, choose_directory() + name);
+      farm.StartCall(index, &PathClient::Rename, choose_directory() + "/d0",
+                     choose_directory() + "/d1", fs::RenameMode::kExchange);
+      farm.RunFor(random.GenerateIndex(10) == 0 ? 2s : Duration(2ms));
+    }
+    const size_t victim = 1 + random.GenerateIndex(farm.GetNodeCount() - 1);
+    const size_t end = round == 3 ? farm.GetNodeCount() : victim + 1;
+    for (size_t index = round == 3 ? 0 : victim; index < end; ++index) farm.KillNode(index, true);
+    farm.RunFor(random.GenerateIndex(8) * 1s);
+    for (size_t index = round == 3 ? 0 : victim; index < end; ++index) farm.StartNode(index);
+    ASSERT_TRUE(farm.WaitUntilHealthy(10min));
+  }
+  farm.RunFor(kMaxLag);
+  EXPECT_EQ(farm.GetTotals("/first"), farm.Walk("/first"));
+  EXPECT_EQ(farm.GetTotals("/second"), farm.Walk("/second"));
+  farm.ExpectClean();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, QuotaFaultTest, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace wutong::sim
