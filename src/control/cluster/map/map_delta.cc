@@ -129,8 +129,11 @@ Result<MapDelta> DecodeDelta(Buffer encoded, Epoch base_epoch) {
 }
 
 Result<ClusterMap> DecodeSnapshot(Buffer encoded) {
+  MapDelta delta = TRY(DecodeDelta(std::move(encoded), 0));
+  auto groups = std::exchange(delta.groups, {});
   ClusterMap map;
-  ApplyDelta(TRY(DecodeDelta(std::move(encoded), 0)), map);
+  ApplyDelta(delta, map);
+  for (auto& [id, group] : groups) map.groups[id] = std::move(group);
   if (HasValidDiskReferences(map)) return map;
   return MakeError(ErrorCode::kCorrupt,
                    "the map of epoch {} refers to a disk or node that it lacks", map.epoch);

@@ -115,6 +115,8 @@ void GroupSelector::RankGroups() {
     if (rank == best_rank_ && (!rank.is_remote || groups_.size() < kMaxRemoteGroupCount)) {
       groups_.push_back(group);
     }
+    // Only a local group could rank higher, and Refresh has found none that does.
+    if (groups_.size() == kMaxRemoteGroupCount && best_rank_ == Rank{.is_remote = true}) return;
   }
 }
 
