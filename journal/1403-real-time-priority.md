@@ -54,4 +54,4 @@ Only a flush without a write uses the node's own thread, because io_uring's work
 | An asynchronous write, and then a flush on a thread | 601 (573-639) |
 | **Writes through io_uring** | 621 (584-699) |
 
-The prototype had gained 1.35x on Linux 6.18, so the table above can overstate this version. A child process that shares the node's memory could make the writes, and outlive it; that was not built.
+The prototype had gained 1.35x on Linux 6.18, so the table above can overstate this version. A child process that shares the node's memory could make the writes, and outlive it; [entry 1601](1601-durable-writes-in-a-helper-process.md) does that.

@@ -8,11 +8,15 @@ import pytest
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
 
 
-def list_processes(directory):
+def list_processes(directory, includes_disk_helpers=True):
     """Returns the processes whose command lines name `directory`."""
     pids = []
     for path in Path("/proc").glob("[0-9]*/cmdline"):
         try:
+            # A node starts those only while its CPUs are busy.
+            is_disk_helper = path.with_name("comm").read_bytes() == b"wutong-disk\n"
+            if is_disk_helper and not includes_disk_helpers:
+                continue
             if f"{directory}/".encode() in path.read_bytes():
                 pids.append(int(path.parent.name))
         except OSError:
@@ -61,9 +65,11 @@ def test_commands_refuse_directory_without_cluster(tmp_path):
 def test_down_works_after_crash_and_pause_and_ends_only_own_processes(create_cluster):
     cluster, other_cluster = create_cluster(), create_cluster(2)
     files = publish_files(cluster.mounts[0], "frame")
-    assert len(list_processes(cluster.directory)) == 9  # Each node, its etcd and the launcher.
+    # Each node, its etcd and the launcher.
+    assert len(list_processes(cluster.directory, includes_disk_helpers=False)) == 9
     cluster.kill_nodes(0)
-    wait_until(lambda: len(list_processes(cluster.directory)) == 6)  # Its etcd member died too.
+    # Its etcd member died too.
+    wait_until(lambda: len(list_processes(cluster.directory, includes_disk_helpers=False)) == 6)
     cluster.pause_node(1)
     # As if the dead node's process id had been reused.
     (cluster.directory / "node/0/pid").write_text(f"{other_cluster.get_pid(0)}\n")

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -10,7 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import WUTONG, publish_files, run_wutong, verify_files, wait_until
+from local_cluster import (WUTONG, is_process_running, list_descendants, publish_files, run_wutong,
+                           verify_files, wait_until)
 from posix_support import requires_root
 
 pytestmark = requires_root
@@ -67,6 +69,44 @@ def test_flooded_node_gives_up_priority_on_its_only_cpu(cluster):
                 repeat_statement(f"os.statvfs('{cluster.mounts[2]}')", os.sched_getaffinity(0)))
         for policy in (os.SCHED_OTHER, os.SCHED_RR, os.SCHED_OTHER):
             wait_for_policy(policy)
+
+
+@pytest.mark.parametrize("event", ["stop", "restart", "crash", "crash_of_helper"])
+def test_disk_helpers_of_busy_node_end_with_it(cluster, event):
+    if "priority_warning" in get_node_status(cluster, 2):
+        pytest.skip("this machine refuses real-time priority")
+    if "uses a thread pool" in cluster.read_log(2):
+        pytest.skip("this machine denies io_uring")
+    cpu = max(os.sched_getaffinity(0))
+    cluster.stop_node(2)
+    run_wutong("local", "up", cluster.directory, preexec_fn=lambda: os.sched_setaffinity(0, {cpu}))
+    pid = cluster.get_pid(2)
+
+    def publish_and_list_helpers():
+        verify_files(cluster.mounts[0], publish_files(cluster.mounts[2], f"frame{time.time_ns()}"))
+        return [child for child in list_descendants(pid)
+                if read_thread_name(Path(f"/proc/{child}/comm")) == "wutong-disk"]
+
+    with repeat_statement("pass", {cpu}):
+        wait_until(publish_and_list_helpers)
+        helpers = publish_and_list_helpers()
+    files = publish_files(cluster.mounts[2], "last")
+    # The disk and the eventfd, but neither a socket nor the FUSE connection.
+    wait_until(lambda: all(len(os.listdir(f"/proc/{helper}/fd")) == 2 for helper in helpers))
+    if event == "stop":
+        cluster.stop_node(2)
+    elif event == "restart":
+        run_wutong("local", "restart", cluster.directory, 2)
+    elif event == "crash":
+        os.kill(helpers[0], signal.SIGSTOP)
+        cluster.kill_nodes(2)
+    else:
+        os.kill(helpers[0], signal.SIGKILL)
+        wait_until(lambda: not is_process_running(pid))
+    wait_until(lambda: not any(map(is_process_running, helpers)))
+    if event != "restart":
+        cluster.start_node(2)
+    verify_files(cluster.mounts[2], files)
 
 
 def test_node_without_priority_works_and_says_so(cluster):

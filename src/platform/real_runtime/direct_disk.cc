@@ -28,7 +28,8 @@ class DirectDisk final : public Disk {
     Result<std::unique_ptr<DiskQueue>> ring = CreateIoUringQueue(loop, file_.Get(), complete);
     if (!ring) Log(LogLevel::kInfo, "the disk uses a thread pool: {}", ring.error().message);
     if (ring) ring_ = *std::move(ring);
-    threads_ = CreateThreadPoolQueue(loop, file_.Get(), complete);
+    threads_ = CreateThreadPoolQueue(
+        loop, file_.Get(), ring_ ? DiskWorkerKind::kProcess : DiskWorkerKind::kThread, complete);
   }
 
   uint64_t GetSize() const override { return size_; }
@@ -178,10 +179,10 @@ class DirectDisk final : public Disk {
 
   Condition::Awaiter Submit(const std::shared_ptr<Request>& request) {
     request->self = request;
-    // io_uring runs a flush in a worker of normal priority. A write stays asynchronous, because a
-    // thread that waits for a hung disk keeps the process from exiting.
-    const bool needs_thread =
-        !ring_ || (loop_.IsRealTime() && request->transfer == Transfer::kNone);
+    // With io_uring, a flush waits for a kernel worker of normal priority, and so for the renders.
+    // See journal/1601-durable-writes-in-a-helper-process.md.
+    const bool is_durable = request->has_flush || request->transfer == Transfer::kDurableWrite;
+    const bool needs_thread = !ring_ || (loop_.IsRealTime() && is_durable);
     (needs_thread ? threads_ : ring_)->Submit(*request);
     return request->completed.Wait();
   }

@@ -48,9 +48,12 @@ class DiskQueue {
 Result<std::unique_ptr<DiskQueue>> CreateIoUringQueue(RealEventLoop& loop, int file,
                                                       DiskQueue::CompletionFunction complete);
 
+// With kProcess, each thread runs its operations through RunInHelperProcess.
+enum class DiskWorkerKind : uint8_t { kThread, kProcess };
+
 // Has its own threads, so that a hung disk blocks no other work. They start on demand, and have
 // the priority of `loop`.
-std::unique_ptr<DiskQueue> CreateThreadPoolQueue(RealEventLoop& loop, int file,
+std::unique_ptr<DiskQueue> CreateThreadPoolQueue(RealEventLoop& loop, int file, DiskWorkerKind kind,
                                                  DiskQueue::CompletionFunction complete);
 
 }  // namespace wutong::real_runtime

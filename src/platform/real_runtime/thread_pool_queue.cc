@@ -8,6 +8,7 @@
 
 #include "real_runtime/descriptor_watcher.h"
 #include "real_runtime/disk_queue.h"
+#include "real_runtime/helper_process.h"
 #include "real_runtime/posix.h"
 #include "real_runtime/priority_governor.h"
 
@@ -42,6 +43,12 @@ struct Workers {
 
   void RunThread() {
     pthread_setname_np(pthread_self(), "wutong-disk");
+    FollowLoopPriority(/*is_real_time=*/false);  // A helper process inherits the nice value.
+    if (kind == DiskWorkerKind::kThread) return RunOperations();
+    RunInHelperProcess({file.Get(), event.Get()}, [this] { RunOperations(); });
+  }
+
+  void RunOperations() {
     for (std::unique_lock lock(mutex);;) {
       submitted.wait(lock, [this] { return is_stopping || !submitted_operations.empty(); });
       if (is_stopping) return;
@@ -60,6 +67,7 @@ struct Workers {
   }
 
   const OwnedDescriptor file;
+  const DiskWorkerKind kind;
   const OwnedDescriptor event{eventfd(0, EFD_CLOEXEC)};
   std::atomic<bool> is_real_time = false;
   std::mutex mutex;  // Guards the following, except `threads`.
@@ -72,10 +80,10 @@ struct Workers {
 
 class ThreadPoolQueue final : public DiskQueue {
  public:
-  ThreadPoolQueue(RealEventLoop& loop, int file, CompletionFunction complete)
+  ThreadPoolQueue(RealEventLoop& loop, int file, DiskWorkerKind kind, CompletionFunction complete)
       : loop_(loop),
         complete_(std::move(complete)),
-        workers_(std::make_unique<Workers>(OwnedDescriptor(fcntl(file, F_DUPFD_CLOEXEC, 0)))),
+        workers_(std::make_unique<Workers>(OwnedDescriptor(fcntl(file, F_DUPFD_CLOEXEC, 0)), kind)),
         watcher_(loop, workers_->event.Get()),
         scope_(loop) {
     scope_.Spawn(WatchCompletions());
@@ -131,9 +139,9 @@ class ThreadPoolQueue final : public DiskQueue {
 
 }  // namespace
 
-std::unique_ptr<DiskQueue> CreateThreadPoolQueue(RealEventLoop& loop, int file,
+std::unique_ptr<DiskQueue> CreateThreadPoolQueue(RealEventLoop& loop, int file, DiskWorkerKind kind,
                                                  DiskQueue::CompletionFunction complete) {
-  return std::make_unique<ThreadPoolQueue>(loop, file, std::move(complete));
+  return std::make_unique<ThreadPoolQueue>(loop, file, kind, std::move(complete));
 }
 
 }  // namespace wutong::real_runtime

@@ -31,6 +31,8 @@ def get_tree_memory_mib(pid):
         for path in Path(f"/proc/{parent}/task").glob("*/children"):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # An exited thread.
                 pids += path.read_text().split()
+    # A disk's helper process has no memory of its own, and reports the node's.
+    pids = [pid for pid in pids if Path(f"/proc/{pid}/comm").read_text() != "wutong-disk\n"]
     return sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids) // 256
 
 
