@@ -17,6 +17,7 @@ from forced_stop import get_forced_stop_arguments
 WUTONG = Path(os.environ.get("WUTONG_BINARY", Path(__file__).parents[1] / "build/wutong"))
 # Names in a directory are cached for as long as it has been unchanged, up to one second.
 FULL_TIMEOUT_AGE = 1.1
+NEXT_RELEASE = WUTONG.parent / "tests/wutong_next_release"
 UNSAVED_WRITES_EXIT_CODE = 3
 # If the tests run under sudo, `wutong local up` would give each root directory to that user.
 os.environ.pop("SUDO_UID", None)
@@ -107,6 +108,11 @@ class LocalCluster:
 
     def start_node(self, index):
         run_wutong("local", "start", self.directory, index)
+
+    def restart_node(self, index, program=None):
+        """Keeps the mount. The node continues as `program`, which by default is WUTONG."""
+        subprocess.run([program or WUTONG, "local", "restart", self.directory, str(index)],
+                       check=True, timeout=180)
 
     def get_node_directory(self, index):
         return self.directory / "node" / str(index)

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import run_wutong
+from local_cluster import NEXT_RELEASE
 from posix_support import MIB, run_command, run_in_parallel
 
 FRAME_COUNT = 6
@@ -64,14 +64,15 @@ def test_render_on_several_nodes_equals_local_render(create_cluster, local_direc
 
 
 @pytest.mark.skipif(os.environ.get("WUTONG_FULL_SIZE") != "1", reason="saturates several cores")
-def test_render_continues_while_its_nodes_restart(create_cluster, local_directory):
+def test_render_continues_while_its_nodes_are_upgraded(create_cluster, local_directory):
     cluster = create_cluster(4)
     with ThreadPoolExecutor() as executor:
         render = executor.submit(run_in_parallel, render_shot,
                                  [cluster.mounts, [local_directory] * 2])
         for index in itertools.takewhile(lambda _: not render.done(), itertools.cycle(range(4))):
-            run_wutong("local", "restart", cluster.directory, index)
+            cluster.restart_node(index, NEXT_RELEASE)
             cluster.wait_for_health()
+    assert "UPGRADE_INCOMPLETE" not in str(cluster.get_status()["warnings"])
     hashes, expected_hashes = render.result()
     assert hashes == expected_hashes
 

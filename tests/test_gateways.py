@@ -34,9 +34,7 @@ echo ready
 exec cat
 """
 
-# Requests a batch oplock, as a caching client does, and prints the server's table of open files.
-OPLOCK_SCRIPT = """
-import subprocess
+SMB_CONNECTION_SCRIPT = """
 from samba import credentials
 from samba.samba3 import libsmb_samba_internal, param
 parameters = param.get_context()
@@ -45,8 +43,40 @@ account = credentials.Credentials()
 account.guess(parameters)
 account.set_anonymous()
 connection = libsmb_samba_internal.Conn("127.0.0.1", "farm", parameters, account)
+"""
+
+# Requests a batch oplock, as a caching client does, and prints the server's table of open files.
+OPLOCK_SCRIPT = SMB_CONNECTION_SCRIPT + """
+import subprocess
 connection.create("frame.1", CreateFlags=6, ShareAccess=7)
 subprocess.run(["smbstatus", "--configfile=/config/smb.conf", "--locks"], check=True)
+"""
+
+
+# Each client writes one half of the file "frame" before a line of input, and one half after it.
+NFS_WRITER_SCRIPT = """
+import ctypes, os, sys
+library = ctypes.CDLL("libnfs.so.13")
+library.nfs_init_context.restype = ctypes.c_void_p
+library.nfs_get_error.restype = ctypes.c_char_p
+context, handle = ctypes.c_void_p(library.nfs_init_context()), ctypes.c_void_p()
+def call_function(name, *arguments):
+    assert getattr(library, name)(context, *arguments) >= 0, library.nfs_get_error(context)
+call_function("nfs_set_version", int(sys.argv[1]))
+call_function("nfs_mount", b"127.0.0.1", b"/farm")
+call_function("nfs_open", b"/frame", os.O_RDWR, ctypes.byref(handle))
+call_function("nfs_pwrite", handle, ctypes.c_uint64(0), ctypes.c_uint64(6), b"before")
+input("written\\n")
+call_function("nfs_pwrite", handle, ctypes.c_uint64(6), ctypes.c_uint64(5), b"after")
+call_function("nfs_fsync", handle)
+call_function("nfs_close", handle)
+"""
+SMB_WRITER_SCRIPT = SMB_CONNECTION_SCRIPT + """
+handle = connection.create("frame", DesiredAccess=2, ShareAccess=7)
+connection.write(handle, b"before", 0)
+input("written\\n")
+connection.write(handle, b"after", 6)
+connection.close(handle)
 """
 
 
@@ -60,12 +90,14 @@ class Gateway:
             stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert self._holder.stdout.readline() == b"ready\n", "cannot create the namespaces"
 
-    def run_command(self, *arguments, check=True):
+    def make_command(self, *arguments):
         pid = self._holder.pid
-        return subprocess.run(
-            ["nsenter", f"--target={pid}", "--net", "--mount",
-             f"--pid=/proc/{pid}/ns/pid_for_children", *arguments],
-            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True, timeout=60, check=check)
+        return ["nsenter", f"--target={pid}", "--net", "--mount",
+                f"--pid=/proc/{pid}/ns/pid_for_children", *arguments]
+
+    def run_command(self, *arguments, check=True):
+        return subprocess.run(self.make_command(*arguments), stdin=subprocess.DEVNULL,
+                              stdout=subprocess.PIPE, text=True, timeout=60, check=check)
 
     def start_server(self, script, probe_command):
         self.run_command("sh", "-ec", f"({script}) >&2 &")
@@ -102,6 +134,18 @@ def verify_changes_are_visible(peer_mount, read_file, list_directory):
         assert read_file(f"frame.{index}") == content
 
 
+def verify_writer_continues_after_restart(cluster, gateway, *arguments):
+    path = cluster.mounts[1] / "frame"
+    path.touch()
+    path.chmod(0o666)
+    with subprocess.Popen(gateway.make_command("/usr/bin/python3", "-c", *arguments),
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+        assert client.stdout.readline() == b"written\n"
+        cluster.restart_node(0)
+        client.communicate(b"\n", timeout=60)
+    assert (client.returncode, path.read_text()) == (0, "beforeafter")
+
+
 @pytest.mark.parametrize("version", [3, 4])
 def test_nfs_client_sees_changes_of_peer(cluster, gateway, version):
     def get_url(name=""):
@@ -114,6 +158,7 @@ def test_nfs_client_sees_changes_of_peer(cluster, gateway, version):
     verify_changes_are_visible(
         cluster.mounts[1], lambda name: gateway.run_command("nfs-cat", get_url(f"/{name}")).stdout,
         lambda: gateway.run_command("nfs-ls", get_url()).stdout)
+    verify_writer_continues_after_restart(cluster, gateway, NFS_WRITER_SCRIPT, str(version))
 
 
 def test_smb_client_sees_changes_of_peer_and_gets_no_oplock(cluster, gateway):
@@ -127,3 +172,4 @@ def test_smb_client_sees_changes_of_peer_and_gets_no_oplock(cluster, gateway):
     open_files = gateway.run_command("/usr/bin/python3", "-c", OPLOCK_SCRIPT).stdout
     (row,) = (line.split() for line in open_files.splitlines() if "frame.1" in line)
     assert row[row.index("/farm") - 1] == "NONE"
+    verify_writer_continues_after_restart(cluster, gateway, SMB_WRITER_SCRIPT)

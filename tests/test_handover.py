@@ -17,16 +17,12 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import WUTONG, is_waiting_for_reply, run_wutong, wait_until
+from local_cluster import NEXT_RELEASE, WUTONG, is_waiting_for_reply, run_wutong, wait_until
 from posix_support import call_libc, get_errno, requires_root, run_command
 from remote_interpreter import RemoteInterpreter
 
 LOCK = "fcntl.flock(file, fcntl.LOCK_EX)"
 WORKLOADS = Path(__file__).with_name("restart_workloads.py")
-
-
-def restart_node(cluster, index=2):
-    run_wutong("local", "restart", cluster.directory, index)
 
 
 def list_interrupted_paths(mount):
@@ -56,11 +52,11 @@ def test_open_files_continue(cluster):
         names = [next(listing).name]
         identity = cluster.get_pid(2), mount.stat().st_dev
 
-        for index in range(2):
+        for index, program in enumerate((NEXT_RELEASE, WUTONG)):
             log.write(b"line\n")
             unlinked.write(b"data")
             mapping[index] = ord("X")
-            restart_node(cluster)
+            cluster.restart_node(2, program)
             assert (peer / "shot/mapped").read_bytes()[index] == ord("X")
 
         assert (cluster.get_pid(2), mount.stat().st_dev) == identity
@@ -94,7 +90,7 @@ def test_locks_and_their_waiters_continue(cluster):
         for waiter in (*waiters, signalled_waiter):
             waiter.send_expression(f"{LOCK} or (file.read(), fcntl.flock(file, fcntl.LOCK_UN))[0]")
             wait_until(lambda: is_waiting_for_reply(waiter.process.pid))
-        restart_node(cluster)
+        cluster.restart_node(2)
 
         signalled_waiter.process.send_signal(signal.SIGUSR1)
         assert signalled_waiter.read_result() == "EINTR"
@@ -126,7 +122,7 @@ def test_close_during_restart_releases_lock(cluster):
         loops = [pool.submit(repeat_locks, *item) for item in lock_functions.items()]
         try:
             for _ in range(3):
-                restart_node(cluster)
+                cluster.restart_node(2)
         finally:
             is_finished.set()
     for loop in loops:
@@ -146,7 +142,7 @@ def test_lost_lock_stays_lost_and_crash_ends_kept_lock(cluster):
             wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
         cluster.wait_for_recovery()
         assert holder.evaluate_expression(LOCK) == "None"
-        restart_node(cluster)
+        cluster.restart_node(2)
         make_directory = f"os.mkdir('{mount}/new') or os.rmdir('{mount}/new')"
         assert former.evaluate_expression("file.write(b'late')") == "EIO"
         assert former.evaluate_expression(make_directory) == "EIO"
@@ -164,7 +160,7 @@ def test_working_directory_follows_move_by_peer(cluster):
     (peer / "new").mkdir()
     with RemoteInterpreter("/dev/null") as shell:
         assert shell.evaluate_expression(f"os.chdir('{mount}/old/shot')") == "None"
-        restart_node(cluster)
+        cluster.restart_node(2)
         (peer / "old/shot").rename(peer / "new/shot")
         wait_until(lambda: shell.evaluate_expression("os.getcwd()") == f"'{mount}/new/shot'", 10)
 
@@ -174,7 +170,7 @@ def test_syncfs_waits_for_stores_after_restart(cluster):
     path.write_bytes(b"old")
     descriptor = os.open(path, os.O_RDWR)
     mapping = mmap.mmap(descriptor, 0)
-    restart_node(cluster)
+    cluster.restart_node(2)
     mapping[:] = b"new"
     call_libc("syncfs", descriptor)
     cluster.kill_nodes(2)
@@ -186,7 +182,7 @@ def test_syncfs_waits_for_stores_after_restart(cluster):
 
 def test_restart_replaces_dead_mount(cluster):
     run_wutong("umount", cluster.mounts[2])
-    restart_node(cluster)
+    cluster.restart_node(2)
     (cluster.mounts[2] / "frame").touch()
     assert os.listdir(cluster.mounts[0]) == ["frame"]
 
@@ -199,7 +195,7 @@ def test_bind_mounts_and_nested_mounts_continue(cluster, tmp_path):
     (mount / "scratch/local").touch()
     run_command("mount", "--bind", mount, tmp_path)
     try:
-        restart_node(cluster)
+        cluster.restart_node(2)
         (tmp_path / "frame").write_text("frame")
         assert os.listdir(mount / "scratch") == ["local"]
     finally:
@@ -251,14 +247,14 @@ def test_stalled_call_refuses_restart_and_completes_later(cluster):
 
 
 @pytest.mark.skipif(os.environ.get("WUTONG_FULL_SIZE") != "1", reason="saturates several cores")
-def test_workloads_see_no_error_while_every_node_restarts(cluster):
+def test_workloads_see_no_error_while_every_node_is_upgraded(cluster):
     workloads = [subprocess.Popen([sys.executable, WORKLOADS, mount, str(index)],
                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
                  for index, mount in enumerate(cluster.mounts)]
     try:
         assert [workload.stdout.readline() for workload in workloads] == ["started\n"] * 3
         for index in (2, 1, 0):
-            restart_node(cluster, index)
+            cluster.restart_node(index, NEXT_RELEASE)
             cluster.wait_for_health()
         for workload in workloads:
             workload.stdin.close()

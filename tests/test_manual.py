@@ -404,7 +404,15 @@ def test_rolling_reboot_and_upgrade(farm):
         machine.run_script(wait_for_node)
         assert [node["is_voting"] for node in get_status(machine)["nodes"]].count(True) == 3
     for machine in machines:
-        machine.run_script(*read_runbook("Upgrade"))
+        (upgrade,) = read_runbook("Upgrade")
+        # The shell keeps a working directory and unflushed data while the program is replaced.
+        machine.run_script(f"""
+            cd /farm; exec 3> upgrade.log; echo before >&3
+            (cd "$OLDPWD"; {upgrade}) 3>&-
+            test "$(readlink /proc/$(cat /run/wutong/pid)/exe)" = /usr/bin/wutong
+            echo after >&3; exec 3>&-
+            test "$(xargs < upgrade.log)" = "before after"
+            """)
 
     writer.get_path("stop").touch()
     wait_until(writer.get_path("count").exists)

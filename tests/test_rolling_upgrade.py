@@ -6,10 +6,9 @@ import pytest
 
 import local_cluster
 from campaign.recorded_load import RecordedLoad
-from local_cluster import WUTONG, publish_files, run_wutong, verify_files, wait_until
+from local_cluster import NEXT_RELEASE, WUTONG, publish_files, run_wutong, verify_files, wait_until
 
 LAST_RELEASE = WUTONG.parent / "wutong-0.2.1"
-NEXT_RELEASE = WUTONG.parent / "tests/wutong_next_release"
 
 
 @pytest.mark.parametrize("old_program, new_program", [
