@@ -101,7 +101,7 @@ void SessionRunner::Detach() {
 void SessionRunner::RestoreFiles(SavedFiles saved) {
   CHECK(!session_ && !outcome_);
   RestoreOpenFiles(open_files_, saved);
-  saved_files_ = std::move(saved);
+  if (saved.incarnation != 0) saved_files_ = std::move(saved);  // A crash reserves nothing.
 }
 
 std::span<const file_lock::SavedLocks::Lock> SessionRunner::FindSavedLocks(

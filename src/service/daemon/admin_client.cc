@@ -51,13 +51,13 @@ Result<> RequestMount(const host::Path& runtime_directory, const host::Path& mou
   return {};
 }
 
-Result<AdminSocketAddress> AdminSocketAddress::Open(const host::Path& runtime_directory) {
+Result<AdminSocketAddress> AdminSocketAddress::Open(const host::Path& runtime_directory,
+                                                    std::string_view name) {
   AdminSocketAddress result{real_runtime::OwnedDescriptor(
       open(runtime_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC))};
   if (!result.directory) return host::MakeSystemError("open runtime directory", runtime_directory);
   result.address.sun_family = AF_UNIX;
-  fmt::format_to(result.address.sun_path, "/proc/self/fd/{}/{}", result.directory.Get(),
-                 kAdminSocketFile);
+  fmt::format_to(result.address.sun_path, "/proc/self/fd/{}/{}", result.directory.Get(), name);
   return result;
 }
 

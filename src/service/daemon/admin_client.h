@@ -33,7 +33,8 @@ Result<> RequestMount(const host::Path& runtime_directory, const host::Path& mou
 // Names the socket through a descriptor of its directory, because the kernel limits the path of a
 // socket to 107 bytes.
 struct AdminSocketAddress {
-  static Result<AdminSocketAddress> Open(const host::Path& runtime_directory);
+  static Result<AdminSocketAddress> Open(const host::Path& runtime_directory,
+                                         std::string_view name = kAdminSocketFile);
   const sockaddr* Get() const { return reinterpret_cast<const sockaddr*>(&address); }
 
   real_runtime::OwnedDescriptor directory;
