@@ -4,6 +4,7 @@
 
 #include "fuse/file_locks/shared_memory_files.h"
 #include "fuse/handlers/open_file.h"
+#include "fuse/handover/crash_state.h"
 #include "fuse/policy/cache_policy.h"
 
 namespace wutong::fuse {
@@ -12,6 +13,13 @@ namespace wutong::fuse {
 // request can refer to them, so this belongs to the connection, and outlives the handlers. It has
 // no task, and no reference to a handler or to the file system.
 struct ConnectionState {
+  ConnectionState() {
+    policy.nodes.SetMirror(crash_state.nodes);
+    shared_memory_files.SetMirror(crash_state.shared_memory_files);
+  }
+  ConnectionState(const ConnectionState&) = delete;
+
+  CrashState crash_state;
   CachePolicy policy;  // Its `nodes` and `inodes` have the node ids and their lookup counts.
   SharedMemoryFiles shared_memory_files;
   std::map<fs::HandleId, OpenFile> open_files;

@@ -8,6 +8,7 @@
 #include "fuse/handlers/handle_lookup.h"
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/handlers/request_admission.h"
+#include "fuse/handover/crash_recovery.h"
 #include "fuse/pages/mapped_stores.h"
 #include "fuse/pages/write_back_requests.h"
 #include "fuse/policy/timeouts.h"
@@ -359,6 +360,9 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
   if (closed_handle || opcode == FUSE_SETLK || opcode == FUSE_SETLKW) {
     holders_.RecordUnlock(request.inode);
   }
+  if (closed_handle || opcode == FUSE_SETLK || opcode == FUSE_SETLKW || opcode == FUSE_FLUSH) {
+    handles_.RecordUnlock(request.inode);
+  }
   co_return result;
 }
 
@@ -368,6 +372,10 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
       context_.pending_mounts->IsInodePending(request.inode) &&
       !context_.kernel.IsOwnThread(request.header.pid)) {
     return ReplyWithErrno(request, ENOTCONN);
+  }
+  if (MayFollowUnknownLookup(context_, request)) {
+    context_.cache.PrepareRetry(request.call->thread_id);
+    return ReplyWithErrno(request, ESTALE);
   }
   switch (request.header.opcode) {
     case FUSE_LOOKUP:

@@ -54,6 +54,11 @@ class RequestDispatcher final : public fs::KernelCache {
   // Call it first, in place of LockHolders::StartTracking.
   void RestoreState(const SavedHandlers& saved, std::unique_ptr<LockHolderStore> store,
                     uint64_t device);
+  // The same for a result of RecoverHandlers. Dispatch no message before the end of the next task.
+  void RecoverState(const SavedHandlers& saved, std::unique_ptr<LockHolderStore> store,
+                    uint64_t device);
+  // Returns when each reply of the crashed process has been applied, and its timeouts have ended.
+  Task<> WaitForUnknownGrants();
 
   Task<bool> IsHandleClosed(fs::HandleId handle) override {
     return file_locks_.IsHandleClosed(handle);

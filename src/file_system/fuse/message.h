@@ -52,6 +52,11 @@ class ArgumentReader {
   std::string_view bytes_;
 };
 
+inline bool NeedsReply(uint32_t opcode) {
+  return opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT &&
+         opcode != FUSE_NOTIFY_REPLY;
+}
+
 // The arguments of most requests fit without an allocation.
 using ArgumentBytes = boost::container::small_vector<char, 128>;
 

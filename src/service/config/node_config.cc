@@ -65,6 +65,7 @@ constexpr auto kKeys = std::to_array<Key>({
     {"web_address", &NodeConfig::web_address},
     {"web_domain", &NodeConfig::web_domain},
     {"stop_timeout_seconds", &NodeConfig::stop_timeout_seconds},
+    {"crash_timeout_seconds", &NodeConfig::crash_timeout_seconds},
     {"log_level", &NodeConfig::log_level},
 });
 

@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "daemon/admin_commands.h"
+#include "daemon/crashed_mount.h"
 #include "daemon/demoted_members.h"
 #include "daemon/dependency_checks.h"
 #include "daemon/disk_commands.h"
@@ -258,6 +259,8 @@ Task<Result<bool>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::No
 // Sets `handover` instead of stopping, after `wutong node restart`.
 Result<bool> RunNode(config::NodeConfig config, std::optional<SavedNode> saved,
                      std::optional<Restarter::Handover>& handover) {
+  real_runtime::OwnedDescriptor keeper =
+      saved ? real_runtime::OwnedDescriptor() : ConnectToKeeper(config.runtime_directory);
   TRY(ReserveMountPoint(config));
   TRY(CheckDependencies(config));
   ConfigureSockets();
@@ -310,12 +313,13 @@ Result<bool> RunNode(config::NodeConfig config, std::optional<SavedNode> saved,
        unverified_nodes});
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.
-  NodeMount mount(loop, node->GetFileSystem(), config, exit_reporter);
+  NodeMount mount(loop, node->GetFileSystem(), config, exit_reporter,
+                  keys->GetCredentials().cluster_id);
   if (saved && saved->mount) {
     node->GetFileSystem().RestoreFiles(std::move(saved->files));
     TRY(mount.ContinueMount(*saved->mount));
   } else {
-    TRY(mount.MountAtStart());
+    TRY(mount.MountAtStart(std::move(keeper)));
   }
   saved.reset();
   Monitor monitor(loop, *node, mount.GetStatistics(), config);

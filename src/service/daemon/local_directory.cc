@@ -5,6 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 
+#include "daemon/crashed_mount.h"
+#include "daemon/mount_lookup.h"
 #include "fuse_linux/mounts/mount_point.h"
 #include "fuse_linux/mounts/mount_table.h"
 
@@ -27,6 +29,7 @@ Result<> SetLocalDirectoryImmutable(const host::Path& mount_point, bool is_immut
 }
 
 Result<> ReleaseMountPoint(const host::Path& mount_point) {
+  if (const auto mount = FindMount(mount_point)) EndCrashedMount(mount->runtime_directory);
   TRY(fuse::RemoveDeadMount(mount_point));
   // This fails where setting the attribute has failed too.
   std::ignore = SetLocalDirectoryImmutable(fuse::ResolveMountPoint(mount_point), false);

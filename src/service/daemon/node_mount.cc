@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fstab.h>
 
+#include "daemon/crashed_mount.h"
 #include "daemon/local_directory.h"
 #include "daemon/mount_lookup.h"
 #include "fuse_linux/host_requirements.h"
@@ -95,10 +96,40 @@ Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& c
   return {};
 }
 
-Result<> NodeMount::MountAtStart() {
-  if (!config_.mount_point.empty()) return MountAt(config_.mount_point);
-  const Result<host::Path> mount_point = FindNodeMountPoint(config_.runtime_directory);
-  return mount_point ? MountAt(*mount_point) : Result<>();
+Result<> NodeMount::MountAtStart(real_runtime::OwnedDescriptor keeper) {
+  const host::Path mount_point = config_.mount_point.empty()
+                                     ? FindNodeMountPoint(config_.runtime_directory).value_or("")
+                                     : config_.mount_point;
+  if (keeper) {
+    Result<fuse::CrashedMount> crashed = TakeFittingMount(std::move(keeper), mount_point);
+    if (crashed) {
+      Log(LogLevel::kInfo, "continuing the mount at {:?} after a crash: open_files={} requests={}",
+          mount_point.native(), crashed->files.files.size(), crashed->mount.requests.size());
+      file_system_.RestoreFiles(std::move(crashed->files));
+      mounts_.push_back(
+          TRY(fuse::RecoverMount(loop_, file_system_, MakeOptions(mount_point), *crashed)));
+      exit_reporter_.RecordMount();
+      mount_point_ = mount_point;
+      return {};
+    }
+    Log(LogLevel::kWarning, "the mount has ended with the crash: {}", crashed.error().message);
+  }
+  return mount_point.empty() ? Result<>() : MountAt(mount_point);
+}
+
+Result<fuse::CrashedMount> NodeMount::TakeFittingMount(real_runtime::OwnedDescriptor keeper,
+                                                       const host::Path& mount_point) const {
+  fuse::CrashedMount crashed = TRY(TakeCrashedMount(std::move(keeper)));
+  const host::Path path = fuse::ResolveMountPoint(mount_point);
+  if (crashed.identity == MakeOptions(path).crash.identity && crashed.mount.mount_point == path &&
+      fuse::FindMountDevice(path) == crashed.mount.device_number) {
+    return crashed;
+  }
+  for (const int fd : crashed.mount.ListDescriptors()) close(fd);
+  return MakeError(
+      ErrorCode::kConflict,
+      "{:?} was detached, or the cluster, mount_point or allows_other_users has changed",
+      crashed.mount.mount_point);
 }
 
 fuse::MountOptions NodeMount::MakeOptions(const host::Path& mount_point) const {
@@ -108,7 +139,10 @@ fuse::MountOptions NodeMount::MakeOptions(const host::Path& mount_point) const {
           .statistics = statistics_,
           .lock_holder_path = config_.runtime_directory / "lock-holders",
           .pending_mount_path = config_.runtime_directory / "pending-mounts",
-          .nested_mount_path = config_.runtime_directory / kNestedMountFile};
+          .nested_mount_path = config_.runtime_directory / kNestedMountFile,
+          .crash = {std::chrono::seconds(config_.crash_timeout_seconds),
+                    fmt::format("{} {}", cluster_id_, config_.allows_other_users),
+                    std::bind_front(CreateKeeperSocket, config_.runtime_directory)}};
 }
 
 Result<> NodeMount::ContinueMount(const fuse::SavedMount& saved) {

@@ -5,6 +5,7 @@
 
 #include "config/node_config.h"
 #include "daemon/exit_reporter.h"
+#include "fs/node_file_system.h"
 #include "fuse_linux/connection/mount.h"
 #include "fuse_linux/connection/saved_mount.h"
 
@@ -27,15 +28,21 @@ Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& c
 // system's incarnation has ended.
 class NodeMount {
  public:
-  NodeMount(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system,
-            const config::NodeConfig& config, const ExitReporter& exit_reporter)
-      : loop_(loop), file_system_(file_system), config_(config), exit_reporter_(exit_reporter) {}
+  NodeMount(real_runtime::RealEventLoop& loop, fs::NodeFileSystem& file_system,
+            const config::NodeConfig& config, const ExitReporter& exit_reporter,
+            uint64_t cluster_id)
+      : loop_(loop),
+        file_system_(file_system),
+        config_(config),
+        exit_reporter_(exit_reporter),
+        cluster_id_(cluster_id) {}
   NodeMount(const NodeMount&) = delete;
   ~NodeMount() { Disconnect(); }
 
   // Mounts at the configured mount point. Without one, replaces the dead mount that this node
-  // has left, if there is one.
-  Result<> MountAtStart();
+  // has left, if there is one. Continues the mount of a crashed process instead if `keeper`, from
+  // ConnectToKeeper, has one that fits.
+  Result<> MountAtStart(real_runtime::OwnedDescriptor keeper);
   // Replaces that if the node's previous program has handed its mount over.
   Result<> ContinueMount(const fuse::SavedMount& saved);
   // Returns null if there is none.
@@ -57,12 +64,16 @@ class NodeMount {
 
  private:
   fuse::MountOptions MakeOptions(const host::Path& mount_point) const;
+  // After a failure, the crashed mount is dead.
+  Result<fuse::CrashedMount> TakeFittingMount(real_runtime::OwnedDescriptor keeper,
+                                              const host::Path& mount_point) const;
   Result<> CheckNotRestarting() const;
 
   real_runtime::RealEventLoop& loop_;
-  fs::FileSystem& file_system_;
+  fs::NodeFileSystem& file_system_;
   const config::NodeConfig& config_;
   const ExitReporter& exit_reporter_;
+  const uint64_t cluster_id_;
   std::shared_ptr<fuse::RequestStatistics> statistics_ =
       std::make_shared<fuse::RequestStatistics>();
   host::Path mount_point_;

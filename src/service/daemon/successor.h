@@ -2,8 +2,7 @@
 #pragma once
 
 #include "config/node_config.h"
-#include "fs/restart/saved_files.h"
-#include "fuse_linux/connection/saved_mount.h"
+#include "fuse_linux/connection/crash_state_file.h"
 
 namespace wutong::daemon {
 
@@ -15,8 +14,7 @@ inline constexpr char kContinueCommand[] = "continue-node";
 
 // All that a node passes to its next program. No object owns its descriptors.
 struct SavedNode {
-  // Raise it with any change of a saved structure other than an added field.
-  static constexpr uint8_t kFormatTag = 1;
+  static constexpr uint8_t kFormatTag = fuse::CrashedMount::kFormatTag;
 
   int pid_file_fd = -1;
   std::optional<fuse::SavedMount> mount;

@@ -16,6 +16,8 @@ namespace {
 
 // A killed process holds its files and ports for a moment.
 constexpr Duration kExitTimeout = 5s;
+// The mount of a process that exits by itself may continue with the next one.
+constexpr Duration kAbortDelay = 3s;
 constexpr Duration kChildExitTimeout = 20s;
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kRejoinTimeout = 30s;
@@ -124,10 +126,12 @@ Result<> NodeProcess::SendSignal(int signal_number) const {
 }
 
 Result<> NodeProcess::WaitForExit(Duration timeout) const {
+  const TimePoint abort_time = std::chrono::steady_clock::now() + kAbortDelay;
   const auto has_exited = [&] {
     if (GetProcessId() == 0) return true;
     // A thread that is blocked in a FUSE notification keeps a killed process alive.
-    if (!IsRunning() && !config_.mount_point.empty()) {
+    if (std::chrono::steady_clock::now() >= abort_time && !IsRunning() &&
+        !config_.mount_point.empty()) {
       std::ignore = fuse::AbortConnection(config_.mount_point);
     }
     return false;

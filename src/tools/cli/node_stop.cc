@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/progress_bar.h"
+#include "daemon/crashed_mount.h"
 
 namespace wutong::cli {
 namespace {
@@ -73,6 +74,7 @@ Result<> StopNode(const NodeProcess& node, bool is_forced) {
   TRY(node.IsRunning() && !is_forced ? SignalAfterCopyOfLastReplicas(node)
                                      : node.SendSignal(SIGTERM));
   TRY(node.WaitForExit(std::chrono::seconds(node.GetConfig().stop_timeout_seconds) + 30s));
+  daemon::EndCrashedMount(node.GetConfig().runtime_directory);
   if (!was_running ||
       !host::IsPathPresent(node.GetConfig().runtime_directory / daemon::kUnsavedWritesFile))
     return {};

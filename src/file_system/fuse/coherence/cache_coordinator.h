@@ -40,6 +40,8 @@ class CacheCoordinator {
 
   // Returns when those of `calls` that were answered before are applied.
   Task<> WaitForCalls(CallList calls);
+  // Sets the flags, and returns, once each thread of the machine has left its present kernel code.
+  Task<> RunGracePeriod(std::vector<std::shared_ptr<bool>> end_flags);
 
   // Attributes. If an invalidation overtakes the reply that creates the inode, it is repeated.
   void InvalidateAttributes(const InodePointer& record);
@@ -98,7 +100,6 @@ class CacheCoordinator {
   Task<> SuspendEntryGrants(FuseNodeId directory);
   Task<> CheckCalls(CallList calls);
   Task<> ProbeInodeLock(CallPointer call);
-  Task<> RunGracePeriod(std::vector<std::shared_ptr<bool>> end_flags);
   Task<> RunSweeps();
 
   EventLoop& loop_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fuse/handover/saved_state.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fuse {
@@ -12,13 +13,23 @@ constexpr size_t kMaxRelockerCount = 64;
 
 }  // namespace
 
-void FormerHolders::LoadLostLocks(LockHolderStore& store, uint64_t device) {
+void FormerHolders::LoadLostLocks(LockHolderStore& store, uint64_t device,
+                                  const std::vector<SavedHeldLock>& open_locks) {
   store_ = &store;
-  for (const auto& [slot, record] : store.ListRecords()) {
+  std::map<size_t, LockHolderRecord> records = store.ListRecords();
+  for (const SavedHeldLock& lock : open_locks) {
+    const auto record = records.find(lock.slot);
+    if (record == records.end() || record->second.file.device != device) continue;
+    AddLostLock(lock.slot, lock.handle, lock.owner);
+    records.erase(record);
+  }
+  for (const auto& [slot, record] : records) {
     // Neither /proc nor a RELEASE would ever show that such a holder has closed its file.
     std::erase(InsertLostLock(slot, std::nullopt).holders.process_ids, ThreadId::kInvisible);
   }
-  EraseLostLocks([device](const LostLock& lock) { return lock.holders.file.device == device; });
+  EraseLostLocks([device](const LostLock& lock) {
+    return !lock.holders.handle && lock.holders.file.device == device;
+  });
 }
 
 void FormerHolders::AddLostLock(size_t slot, fs::HandleId handle, uint64_t owner) {

@@ -5,6 +5,7 @@
 
 namespace wutong::fuse {
 
+struct SavedHeldLock;
 struct SavedLostLock;
 
 // A lock can guard any file, and nothing tells its holder that a fence or the end of the mount has
@@ -15,8 +16,9 @@ class FormerHolders {
   explicit FormerHolders(HandlerContext& context) : context_(context) {}
 
   // The records in `store` are those of earlier mounts, so their locks are lost. `device` is the
-  // st_dev of this mount.
-  void LoadLostLocks(LockHolderStore& store, uint64_t device);
+  // st_dev of this mount. A record with that is of a crashed process if `open_locks` has its slot.
+  void LoadLostLocks(LockHolderStore& store, uint64_t device,
+                     const std::vector<SavedHeldLock>& open_locks);
   // Leaves the records in the store, for the next mount.
   void ForgetLostLocks() { lost_locks_.clear(); }
   std::vector<SavedLostLock> SaveLostLocks() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fuse/handover/saved_state.h"
 #include "fuse/pages/mapped_stores.h"
 
 namespace wutong::fuse {
@@ -18,7 +19,7 @@ uint64_t GetInheritableFlags(const HandleTable::OpenFile& file) {
 void LockHolders::StartTracking(std::unique_ptr<LockHolderStore> store, uint64_t device) {
   store_ = std::move(store);
   device_ = device;
-  former_holders_.LoadLostLocks(*store_, device);
+  former_holders_.LoadLostLocks(*store_, device, {});
 }
 
 void LockHolders::StopTracking() {
@@ -51,6 +52,7 @@ void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
   if (!held) {
     held = std::make_shared<HeldLock>();
     held->slot = store_->AllocateSlot();
+    MirrorHolder(held->slot, lock.handle, lock.owner);
     held->grant_time = context_.loop.GetTime();
   }
   held->users = record.GetUsers(lock.handle);

@@ -28,6 +28,10 @@ class LockHolders {
   void RestoreState(const SavedHandlers& saved, std::unique_ptr<LockHolderStore> store,
                     uint64_t device);
 
+  // After a crash, this replaces StartTracking. Call it once the handles are restored.
+  void RecoverLostLocks(const SavedHandlers& saved, std::unique_ptr<LockHolderStore> store,
+                        uint64_t device);
+
   FormerHolders& GetFormerHolders() { return former_holders_; }
   LockNames& GetNames() { return names_; }
 
@@ -72,6 +76,9 @@ class LockHolders {
   // The files that may have changed since the earliest grant of the held locks on `inode`.
   std::set<fs::InodeNumber> ListGuardedFiles(fs::InodeNumber inode);
   void RecordSurvivingLocks(fs::InodeNumber inode, ThreadId process_id);
+  void MirrorHolder(size_t slot, fs::HandleId handle, uint64_t owner) {
+    context_.state.crash_state.holders.StoreRecord({slot + 1, handle, owner});
+  }
 
   HandlerContext& context_;
   HandleTable& handles_;

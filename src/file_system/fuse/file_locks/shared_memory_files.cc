@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fuse/handover/crash_state.h"
+
 namespace wutong::fuse {
 namespace {
 
@@ -29,14 +31,25 @@ void SharedMemoryFiles::RecordLookup(uint64_t node, std::string_view name) {
     files_[node].lock_offset = file_lock::LockedRange::kLastOffset;
     files_[node].needs_handle_lock = true;
   }
-  if (const auto file = files_.find(node); file != files_.end()) ++file->second.lookup_count;
+  if (const auto file = files_.find(node); file != files_.end()) {
+    ++file->second.lookup_count;
+    MirrorFile(node, file->second);
+  }
 }
 
 void SharedMemoryFiles::RecordForget(uint64_t node, uint64_t lookup_count) {
   const auto file = files_.find(node);
   if (file == files_.end()) return;
   file->second.lookup_count -= std::min(file->second.lookup_count, lookup_count);
-  if (file->second.lookup_count == 0) files_.erase(file);
+  if (file->second.lookup_count > 0) return MirrorFile(node, file->second);
+  if (mirror_ != nullptr) mirror_->EraseRecord(node);
+  files_.erase(file);
+}
+
+void SharedMemoryFiles::MirrorFile(uint64_t node, const File& file) {
+  if (mirror_ == nullptr) return;
+  mirror_->StoreRecord(
+      {node, file.lock_offset, file.lookup_count, file.has_ambiguous_name, file.needs_handle_lock});
 }
 
 bool SharedMemoryFiles::HasAmbiguousName(uint64_t node) const {

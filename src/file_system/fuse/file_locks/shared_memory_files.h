@@ -9,6 +9,9 @@
 namespace wutong::fuse {
 
 struct SavedSharedMemoryFile;
+struct SharedMemoryRecord;
+template <typename Record>
+class SharedTable;
 
 // Recognizes the files that databases map as shared memory, which is coherent only within one node.
 // The kernel reports no mmap, but each process holds a lock on one known byte of such a file for as
@@ -37,6 +40,8 @@ class SharedMemoryFiles {
   void RecordLocalRemoval(uint64_t node);
   bool IsRemovedLocally(uint64_t node) const;
 
+  // Each later change is also stored in `mirror`.
+  void SetMirror(SharedTable<SharedMemoryRecord>& mirror) { mirror_ = &mirror; }
   std::vector<SavedSharedMemoryFile> SaveState() const;
   void RestoreState(const std::vector<SavedSharedMemoryFile>& saved);
 
@@ -49,7 +54,10 @@ class SharedMemoryFiles {
     bool needs_handle_lock = false;
   };
 
+  void MirrorFile(uint64_t node, const File& file);
+
   std::map<uint64_t, File> files_;  // By node.
+  SharedTable<SharedMemoryRecord>* mirror_ = nullptr;
 };
 
 }  // namespace wutong::fuse

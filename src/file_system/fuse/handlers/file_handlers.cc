@@ -341,6 +341,7 @@ Task<Result<>> FileHandlers::HandleReadDirectory(Request& request) {
       co_await context_.processes.ReadSystemCall(request.call->thread_id) ==
           SystemCall::kListing32Bit) {
     file->listing_offsets = std::make_unique<ListingOffsets>();
+    handles_.RecordVolatileState(arguments.fh);
   }
   uint64_t offset = arguments.offset;
   if (file->listing_offsets) offset = CO_TRY(file->listing_offsets->GetOffset(offset));

@@ -122,6 +122,9 @@ Task<Result<>> FileLockHandlers::SetLock(Request& request, file_lock::FileLock l
   const Result<> result = co_await context_.file_system.SetFileLock(
       lock, interrupt, std::move(after_grant), &request.status);
   --lock_call_count_;
+  if (result && lock.range.type != file_lock::FileLockType::kUnlocked) {
+    handles_.RecordLock(lock.handle);
+  }
   if (lock.range.excludes_other_nodes && !result && GetPosixErrno(result.error()) == ENOLCK) {
     ReportSharedMemoryConflict(request.inode);
   }

@@ -23,7 +23,10 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
   file.serial_number = attributes.serial_number;
   file.opener_id = request.call->thread_id;
   fuse_open_out reply{.fh = opened.handle};
-  if (S_ISDIR(attributes.status.mode)) return reply;
+  if (S_ISDIR(attributes.status.mode)) {
+    MirrorHandle(opened.handle, /*is_directory=*/true, &request);
+    return reply;
+  }
 
   file.record = context_.cache.GetRecord(FuseNodeId{file.inode},
                                          is_created ? Presence::kAbsent : Presence::kUnknown);
@@ -49,9 +52,56 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
     reply.open_flags |= FOPEN_KEEP_CACHE;
   }
   context_.cache.ReviewFileTimeout(file.record, /*forbids_timeouts=*/file.needs_flush);
+  file.is_program = (open_flags & kExecuteFlag) != 0;
+  MirrorHandle(opened.handle, /*is_directory=*/false, &request);
   // FOPEN_NOFLUSH would save a reader one request. But any handle can get a flock, and only a FLUSH
   // makes its close wait for the writes that the lock has guarded.
   return reply;
+}
+
+void HandleTable::MirrorHandle(fs::HandleId handle, bool is_directory,
+                               const Request* open_request) {
+  const std::shared_ptr<CrashMemory>& memory = context_.state.crash_state.memory;
+  if (!memory) return;
+  memory->last_handle = std::max(memory->last_handle, handle);
+  const OpenFile& file = files_.at(handle);
+  const bool is_create = open_request != nullptr && open_request->header.opcode == FUSE_CREATE;
+  records_.StoreRecord({.key = handle,
+                        .inode = file.inode,
+                        .serial_number = file.serial_number,
+                        .open_unique = open_request != nullptr ? open_request->header.unique : 0,
+                        .directory = is_create ? open_request->inode : 0,
+                        .opener_id = file.opener_id,
+                        .opener_process_id = file.opener_process_id,
+                        .is_directory = is_directory,
+                        .is_readable = file.mode.is_readable,
+                        .is_writable = file.mode.is_writable,
+                        .is_direct = file.is_direct,
+                        .is_program = file.is_program,
+                        .needs_flush = file.needs_flush});
+}
+
+void HandleTable::RecordVolatileState(fs::HandleId handle) {
+  if (HandleRecord* const record = records_.FindRecord(handle)) record->has_volatile_state = true;
+}
+
+void HandleTable::RecordLock(fs::HandleId handle) {
+  RecordVolatileState(handle);
+  lockers_.emplace(files_.at(handle).inode, handle);
+}
+
+void HandleTable::RecordUnlock(fs::InodeNumber inode) {
+  const auto first = lockers_.lower_bound({inode, 0});
+  const auto end = lockers_.lower_bound({inode + 1, 0});
+  if (first == end || context_.file_system.HasFileLocks(inode)) return;
+  for (const auto& [locked_inode, handle] : std::ranges::subrange(first, end)) {
+    // After a fence, the handle has lost its lock for good.
+    HandleRecord* const record = records_.FindRecord(handle);
+    if (record != nullptr && context_.file_system.CheckHandle(handle)) {
+      record->has_volatile_state = false;
+    }
+  }
+  lockers_.erase(first, end);
 }
 
 ThreadId HandleTable::FindOpenerProcess(fs::HandleId handle) {
@@ -72,6 +122,7 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
   const auto found = files_.find(handle);
   if (found == files_.end() || std::exchange(found->second.is_closing, true)) co_return;
   OpenFile& file = found->second;  // Only this task erases it.
+  RecordRelease(handle);
   if (file.record && file.record->GetHandleCount() > 1 &&
       context_.file_system.HasFileLocks(file.inode)) {
     co_await WriteBackMappedStores(context_, file.record);
@@ -88,6 +139,7 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
   if (file.record) file.record->RemoveHandle(file.mode);
   if (file.watchdog_slot) context_.kernel.RemoveOpenFile(*file.watchdog_slot);
   files_.erase(handle);
+  lockers_.erase({inode, handle});
   if (context_.file_system.HasFileLocks(inode)) {
     co_await context_.file_system.ReleaseFileLocks(handle, std::nullopt);
   }

@@ -12,6 +12,9 @@ namespace wutong::fuse {
 
 struct SavedOpenFile;
 
+// The kernel's __FMODE_EXEC, which marks the open of execve(2).
+inline constexpr uint32_t kExecuteFlag = 0x20;
+
 inline bool IsWritable(uint32_t open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
 // The handles that the kernel has, and the calls in progress on each.
@@ -52,10 +55,21 @@ class HandleTable {
   std::vector<SavedOpenFile> SaveHandles() const;
   void RestoreHandle(const SavedOpenFile& saved);
 
+  // These keep the handle's HandleRecord current. Call the first three before the reply.
+  void RecordVolatileState(fs::HandleId handle);
+  void RecordLock(fs::HandleId handle);
+  void RecordRelease(fs::HandleId handle) { records_.EraseRecord(handle); }
+  // Call after each request that may have released a lock on `inode`.
+  void RecordUnlock(fs::InodeNumber inode);
+
   void ReportWriteFailure(std::string_view operation, fs::InodeNumber inode, const Error& error);
 
  private:
+  void MirrorHandle(fs::HandleId handle, bool is_directory, const Request* open_request = nullptr);
+
   HandlerContext& context_;
+  SharedTable<HandleRecord>& records_ = context_.state.crash_state.handles;
+  std::set<std::pair<fs::InodeNumber, fs::HandleId>> lockers_;  // Of RecordLock.
   std::map<fs::HandleId, OpenFile>& files_ = context_.state.open_files;
   FileWriters writers_{context_.loop, context_.file_system, context_.processes};
   int64_t& failed_write_count_ = context_.loop.GetMetrics().GetValue("fuse_failed_writes_total");

@@ -26,6 +26,7 @@ struct OpenFile {
   bool needs_flush = false;  // It is writable, or its open has created or truncated the file.
   bool is_direct = false;    // Bypasses the page cache.
   bool is_dirty = false;     // Written since the last flush began.
+  bool is_program = false;   // Opened by execve(2).
   bool is_closing = false;
   bool was_listed = false;
   std::unique_ptr<ListingOffsets> listing_offsets;  // Set if a 32-bit program listed it first.

@@ -11,8 +11,6 @@
 namespace wutong::fuse {
 namespace {
 
-// The kernel's __FMODE_EXEC, which marks the open of execve(2).
-constexpr uint32_t kExecuteFlag = 0x20;
 // The threads that open descriptors for write-backs can all be waiting for unavailable files.
 constexpr Duration kWriteBackOpenTimeout = 1s;
 
@@ -189,6 +187,7 @@ Task<Result<>> OpenHandlers::LockSharedMemory(Request& request, fs::HandleId han
 
 Task<Result<>> OpenHandlers::HandleRelease(Request& request) {
   const fs::HandleId handle = request.arguments.ReadStruct<fuse_release_in>().fh;
+  handles_.RecordRelease(handle);
   if (request.header.opcode == FUSE_RELEASEDIR) context_.policy.nodes.AddHandles(request.node, -1);
   // No caller waits for this reply, and until then it counts toward max_background.
   const InodeRecord* record =

@@ -7,12 +7,13 @@ namespace {
 constexpr Duration kRoundIntervalStep = 10ms;
 constexpr uint64_t kPageSize = Buffer::kPageSize;
 
+}  // namespace
+
 bool IsWriteBack(const DeviceMessage& message) {
   return message.header.opcode == FUSE_WRITE &&
          (message.GetArguments().ReadStruct<fuse_write_in>().write_flags & FUSE_WRITE_CACHE) != 0;
 }
 
-// Returns the first and the end offset of the pages that can be locked until the reply.
 std::optional<std::pair<uint64_t, uint64_t>> FindLockedPages(const DeviceMessage& message) {
   if (message.header.opcode == FUSE_READ) {
     const auto read = message.GetArguments().ReadStruct<fuse_read_in>();
@@ -29,8 +30,6 @@ std::optional<std::pair<uint64_t, uint64_t>> FindLockedPages(const DeviceMessage
   }
   return std::pair(last_page, last_page + kPageSize);
 }
-
-}  // namespace
 
 void RequestDrain::HandleMessage(DeviceMessage message) {
   if (!is_deferring_) return dispatch_(std::move(message));

@@ -4,6 +4,10 @@
 
 namespace wutong::fuse {
 
+bool IsWriteBack(const DeviceMessage& message);
+// Returns the first and the end offset of the pages that can be locked until the reply.
+std::optional<std::pair<uint64_t, uint64_t>> FindLockedPages(const DeviceMessage& message);
+
 // Brings a connection to a state in which another process can continue it: no handler runs, the
 // kernel has applied every reply and has no grant, and no mapping has a page to store into. Later
 // requests are *deferred*: read, but not dispatched. See docs/restarts.md#the-drain.

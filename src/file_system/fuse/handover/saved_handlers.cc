@@ -40,7 +40,8 @@ std::vector<SavedOpenFile> HandleTable::SaveHandles() const {
                      .is_direct = file.is_direct,
                      .is_dirty = file.is_dirty,
                      .was_listed = file.was_listed,
-                     .writer = file.writer.SaveState()});
+                     .writer = file.writer.SaveState(),
+                     .is_program = file.is_program});
     if (file.listing_offsets) saved.back().listing_offsets = file.listing_offsets->GetOffsets();
   }
   return saved;
@@ -64,6 +65,13 @@ void HandleTable::RestoreHandle(const SavedOpenFile& saved) {
     for (const uint64_t offset : saved.listing_offsets | std::views::drop(1)) {
       file.listing_offsets->AddOffset(offset);
     }
+  }
+  file.is_program = saved.is_program;
+  MirrorHandle(saved.handle, saved.is_directory);
+  if (file.listing_offsets || !context_.file_system.CheckHandle(saved.handle)) {
+    RecordVolatileState(saved.handle);
+  } else if (!saved.is_program && context_.file_system.HasFileLocks(file.inode)) {
+    RecordLock(saved.handle);
   }
   if (saved.is_directory) return;
   file.record = context_.cache.GetRecord(FuseNodeId{file.inode});
@@ -132,6 +140,7 @@ void SharedMemoryFiles::RestoreState(const std::vector<SavedSharedMemoryFile>& s
   for (const SavedSharedMemoryFile& file : saved) {
     files_[file.node] = {file.lock_offset, file.lookup_count, file.has_ambiguous_name,
                          file.is_removed_locally, file.needs_handle_lock};
+    MirrorFile(file.node, files_.at(file.node));
   }
 }
 
@@ -203,6 +212,10 @@ void LockHolders::RestoreState(const SavedHandlers& saved, std::unique_ptr<LockH
     lock->slot = saved_lock.slot;
     lock->last_closer_id = saved_lock.last_closer_id;
     held_locks_[{record.inode, saved_lock.handle, saved_lock.owner}] = lock;
+    MirrorHolder(saved_lock.slot, saved_lock.handle, saved_lock.owner);
+  }
+  for (const SavedLostLock& lock : saved.lost_locks) {
+    if (lock.handle && lock.owner) MirrorHolder(lock.slot, *lock.handle, *lock.owner);
   }
   former_holders_.RestoreLostLocks(*store_, saved.lost_locks);
   names_.RestoreState(saved.lock_names);

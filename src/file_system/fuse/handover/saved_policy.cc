@@ -30,6 +30,7 @@ void NodeIdTable::RestoreState(const SavedNodeIds& saved) {
     for (const FuseNodeId alias : aliases) inodes_by_alias_[alias] = inode;
   }
   alias_count_ = saved.alias_count;
+  for (const auto& [id, node] : nodes_) MirrorNode(id, node);
 }
 
 std::vector<SavedThread> LookupPolicy::SaveThreads() const {
@@ -91,7 +92,8 @@ SavedInode KernelInode::SaveState() const {
 
 void KernelInode::RestoreState(const SavedInode& saved) {
   CHECK(copy_ == CopyState::kUnrecorded);
-  attributes_ = {.inode = std::to_underlying(node_),
+  // A file from before a crash has no attributes until its first synchronization.
+  attributes_ = {.inode = saved.status.mode == 0 ? 0 : std::to_underlying(node_),
                  .status = saved.status,
                  .data_version = saved.data_version,
                  .acl_checksum = saved.acl_checksum,

@@ -65,6 +65,8 @@ struct SavedWriterState {
 };
 
 struct SavedOpenFile {
+  static constexpr size_t kBaseFieldCount = 16;
+
   fs::HandleId handle = 0;
   fs::InodeNumber inode = 0;
   uint64_t serial_number = 0;
@@ -81,6 +83,7 @@ struct SavedOpenFile {
   bool was_listed = false;
   std::vector<uint64_t> listing_offsets;  // Empty unless a 32-bit program lists it.
   SavedWriterState writer;
+  bool is_program = false;
 };
 
 // The kernel inode of an open regular file.

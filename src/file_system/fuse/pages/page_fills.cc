@@ -22,6 +22,11 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
   const ThreadId thread_id = request.call->thread_id;
   record->RecordCachedPages();  // A change during the read must drop its pages.
   context_.cache.RecordReader(record, thread_id);
+  // After a crash of the node, an open file's record has no size until its first synchronization.
+  if (record->GetAttributes().inode == 0) {
+    const auto attributes = CO_TRY(co_await context_.file_system.GetAttributes(request.inode));
+    if (record->GetAttributes().inode == 0) record->LowerSize(attributes);
+  }
   // A writer may have yet to raise the kernel's size.
   if (context_.checksums.IsMappable(request.inode)) {
     CallList calls = record->ListCalls(KernelInode::Effect::kChangesSize);

@@ -24,6 +24,8 @@ constexpr int kRecentMoveSweepCount = 6;
 // So many of them follow the grace period, at whose end a revalidation can still be queued.
 constexpr int kQueuedLookupSweepCount = 3;
 constexpr uint32_t kMaxRetryRequestCount = 4096;
+// Bounds how long after a crash a call that began before it sends its next request.
+constexpr Duration kMaxUnknownLookupAge = 30s;
 
 bool IsPathWalk(SystemCall call) {
   return call >= SystemCall::kPathWalk && call <= SystemCall::kOpen;
@@ -42,7 +44,9 @@ bool HasLostOtherEntry(const InodeRecord& record, const EntryKey& key) {
 
 void LookupPolicy::RecordRequest(const CallPointer& call, RequestKind kind, FuseNodeId node,
                                  TimePoint now) {
-  Thread& thread = threads_[call->thread_id];
+  const auto [entry, is_new] = threads_.try_emplace(call->thread_id);
+  Thread& thread = entry->second;
+  thread.may_have_unknown_source = is_new && MayLackLookups(now);
   thread.request_time = now;
   thread.idle_probe.reset();
   thread.latest_call = call;
@@ -105,6 +109,10 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
   if (inode != 0) {
     hazard = std::max(FindHazard(lookup, has_source ? &previous : nullptr, placement),
                       is_repeated ? thread.hazard : Hazard::kNone);
+  }
+  if (thread.may_have_unknown_source && inode != 0 &&
+      (!is_directory || placement.kind != Placement::Kind::kInPlace)) {
+    hazard = Hazard::kSameNode;
   }
   // A rename of a name to itself looks the name up again as its target.
   FuseNodeId first_node = is_repeated ? thread.lookups[0].node : lookup.cached_node;
@@ -343,6 +351,10 @@ std::optional<fs::NewInode> LookupPolicy::TakeRetriedCreate(ThreadId thread_id,
   fs::NewInode inode = std::move(create->second);
   create.reset();
   return inode;
+}
+
+void LookupPolicy::RecordCrash(TimePoint now) {
+  unknown_lookup_deadline_ = now + kMaxUnknownLookupAge;
 }
 
 void LookupPolicy::RecordStaleReply(ThreadId thread_id) {

@@ -117,6 +117,11 @@ class LookupPolicy {
   bool IsEmpty() const { return threads_.empty() && recent_moves_.empty(); }
   bool HasRecentMoves() const { return !recent_moves_.empty(); }
 
+  // The node's previous process has crashed, so a thread's first requests can follow unknown
+  // lookups of the same call.
+  void RecordCrash(TimePoint now);
+  bool MayLackLookups(TimePoint now) const { return now < unknown_lookup_deadline_; }
+
   // Requires that no retry is in progress, and no move is recent.
   std::vector<SavedThread> SaveThreads() const;
   void RestoreThreads(const std::vector<SavedThread>& saved, TimePoint now);
@@ -171,6 +176,7 @@ class LookupPolicy {
     uint64_t reply_time = 0;
     Hazard hazard = Hazard::kNone;  // Of the latest lookup, unless its system call rules it out.
     bool has_source = false;        // The latest lookup directly followed a successful one.
+    bool may_have_unknown_source = false;  // Of the latest lookup. See RecordCrash.
     RetryState retry = RetryState::kNone;
     uint32_t retry_request_count = 0;
     // Outlasts `retry`, until a request that is no part of a path walk. An open(2) with O_CREAT
@@ -208,6 +214,7 @@ class LookupPolicy {
   std::map<FuseNodeId, RecentMove> recent_moves_;
   int retry_count_ = 0;
   TimePoint sweep_time_;
+  TimePoint unknown_lookup_deadline_ = TimePoint::min();
 };
 
 }  // namespace wutong::fuse

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/safety_rules.h"
+#include "fuse/handover/crash_state.h"
 
 namespace wutong::fuse {
 
@@ -94,12 +95,14 @@ void NodeIdTable::RecordLookup(FuseNodeId node, const EntryKey& key, bool is_cer
             .key_hash = static_cast<uint32_t>(key.ComputeHash()),
             .state = is_certain ? State::kPlaced : State::kMoving,
             .handle_count = record.handle_count};
+  MirrorNode(node, record);
 }
 
 bool NodeIdTable::AddReference(FuseNodeId node) {
   Node* const record = FindNode(node);
   if (record == nullptr || record->state == State::kRetired) return false;
   ++record->lookup_count;
+  MirrorNode(node, *record);
   return true;
 }
 
@@ -107,7 +110,8 @@ void NodeIdTable::RecordForget(FuseNodeId node, uint64_t lookup_count) {
   Node* const record = FindNode(node);
   if (record == nullptr) return;
   record->lookup_count -= std::min(record->lookup_count, lookup_count);
-  if (record->lookup_count > 0) return;
+  if (record->lookup_count > 0) return MirrorNode(node, *record);
+  if (mirror_ != nullptr) mirror_->EraseRecord(std::to_underlying(node));
   nodes_.erase(node);
   const fs::InodeNumber inode = ResolveNode(node);
   if (inodes_by_alias_.erase(node) == 0) return;
@@ -119,22 +123,30 @@ void NodeIdTable::ConfirmPlacement(FuseNodeId node, FuseNodeId parent) {
   Node* const record = FindNode(node);
   if (record != nullptr && record->parent == parent && record->state == State::kMoving) {
     record->state = State::kPlaced;
+    MirrorNode(node, *record);
   }
 }
 
 void NodeIdTable::ForgetPlacement(FuseNodeId node) {
-  if (Node* const record = FindNode(node)) record->parent = FuseNodeId::kNone;
+  if (Node* const record = FindNode(node)) {
+    record->parent = FuseNodeId::kNone;
+    MirrorNode(node, *record);
+  }
 }
 
 void NodeIdTable::RecordRename(FuseNodeId node, const EntryKey& key) {
   if (Node* const record = FindNode(node)) {
     record->parent = key.parent;
     record->key_hash = key.ComputeHash();
+    MirrorNode(node, *record);
   }
 }
 
 void NodeIdTable::RetireNode(FuseNodeId node) {
-  if (Node* const record = FindNode(node)) record->state = State::kRetired;
+  if (Node* const record = FindNode(node)) {
+    record->state = State::kRetired;
+    MirrorNode(node, *record);
+  }
 }
 
 void NodeIdTable::AllowMove(FuseNodeId node) {
@@ -142,8 +154,8 @@ void NodeIdTable::AllowMove(FuseNodeId node) {
 }
 
 void NodeIdTable::RetireUnusedNode(FuseNodeId node) {
-  RetireNode(node);
   if (Node* const record = FindNode(node)) record->was_retired_unused = true;
+  RetireNode(node);
 }
 
 bool NodeIdTable::WasRetiredUnused(FuseNodeId node) const {
@@ -152,12 +164,22 @@ bool NodeIdTable::WasRetiredUnused(FuseNodeId node) const {
 }
 
 void NodeIdTable::AddHandles(FuseNodeId node, int count) {
-  if (Node* const record = FindNode(node)) record->handle_count += count;
+  if (Node* const record = FindNode(node)) {
+    record->handle_count += count;
+    MirrorNode(node, *record);
+  }
 }
 
 bool NodeIdTable::HasHandles(FuseNodeId node) const {
   const auto found = nodes_.find(node);
   return found != nodes_.end() && found->second.handle_count > 0;
+}
+
+void NodeIdTable::MirrorNode(FuseNodeId id, const Node& node) {
+  if (mirror_ == nullptr) return;
+  mirror_->StoreRecord({std::to_underlying(id), ResolveNode(id), node.parent, node.lookup_count,
+                        node.key_hash, node.handle_count, node.state == State::kMoving,
+                        node.state == State::kRetired, node.was_retired_unused});
 }
 
 NodeIdTable::Node* NodeIdTable::FindNode(FuseNodeId node) {

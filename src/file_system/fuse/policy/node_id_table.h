@@ -8,7 +8,10 @@
 
 namespace wutong::fuse {
 
+struct NodeRecord;
 struct SavedNodeIds;
+template <typename Record>
+class SharedTable;
 
 // Maps inodes to node ids, and records under which name the kernel has each directory.
 //
@@ -34,6 +37,7 @@ class NodeIdTable {
   };
 
   static bool IsAlias(FuseNodeId node) { return (std::to_underlying(node) & kAliasBit) != 0; }
+  static uint64_t GetAliasNumber(FuseNodeId alias) { return std::to_underlying(alias) ^ kAliasBit; }
   // An alias that has been forgotten gives the number of no inode.
   fs::InodeNumber ResolveNode(FuseNodeId node) const;
   // Returns the id that equals `inode`, which the kernel need not know, followed by the aliases.
@@ -84,6 +88,8 @@ class NodeIdTable {
   void AddHandles(FuseNodeId node, int count);
   bool HasHandles(FuseNodeId node) const;
 
+  // Each later change is also stored in `mirror`.
+  void SetMirror(SharedTable<NodeRecord>& mirror) { mirror_ = &mirror; }
   SavedNodeIds SaveState() const;
   void RestoreState(const SavedNodeIds& saved);
 
@@ -103,12 +109,14 @@ class NodeIdTable {
   };
 
   Node* FindNode(FuseNodeId node);
+  void MirrorNode(FuseNodeId id, const Node& node);
   bool MayBeAncestor(FuseNodeId node, FuseNodeId descendant) const;
 
   // Every directory and alias that the kernel has, except the root.
   boost::unordered_flat_map<FuseNodeId, Node> nodes_;
   boost::unordered_flat_map<fs::InodeNumber, std::vector<FuseNodeId>> aliases_;
   boost::unordered_flat_map<FuseNodeId, fs::InodeNumber> inodes_by_alias_;
+  SharedTable<NodeRecord>* mirror_ = nullptr;
   uint64_t alias_count_ = 0;
   bool allows_moves_ = true;
 };

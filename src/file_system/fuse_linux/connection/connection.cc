@@ -18,7 +18,29 @@ void Connection::AttachHandlers(MessageHandlers& handlers) {
 bool Connection::SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) {
   const int error = WriteMessage(descriptor_.Get(), unique, -posix_errno, segments);
   ReportReplyError(unique, error);
+  RecordReply(unique);
   return error == 0;
+}
+
+void Connection::RecordRequest(const SavedRequest& request, uint32_t crash_count) {
+  RequestRecord record{.crash_count = crash_count};
+  request.bytes.copy(reinterpret_cast<char*>(&record), RequestRecord::kMessageSize);
+  if (NeedsReply(record.opcode)) state_.crash_state.requests.StoreRecord(record);
+}
+
+Result<DeviceMessage> Connection::ReadRecordedMessage() {
+  SharedTable<RequestRecord>& requests = state_.crash_state.requests;
+  RequestRecord* const record = requests.PrepareRecord();
+  if (record == nullptr) return device_.ReadMessage();
+  record->crash_count = 0;
+  Result<DeviceMessage> message =
+      device_.ReadMessage({reinterpret_cast<char*>(record), RequestRecord::kMessageSize});
+  if (message && NeedsReply(record->opcode)) {
+    requests.CommitRecord();
+  } else {
+    record->key = 0;
+  }
+  return message;
 }
 
 void Connection::CloseDescriptor() {
@@ -34,7 +56,7 @@ Task<> Connection::ReadMessages(MessageHandlers& handlers) {
       co_await YieldIfOverdue();
       while (!handlers.HasCapacity()) co_await handlers.WaitForCapacity();
       const TimePoint read_time = loop_.GetTime();
-      Result<DeviceMessage> message = device_.ReadMessage();
+      Result<DeviceMessage> message = ReadRecordedMessage();
       if (!message && message.error().posix_errno == EAGAIN) break;
       if (!message) {
         Log(LogLevel::kWarning, "the FUSE connection ended: {}",

@@ -32,6 +32,10 @@ class Connection {
   void DetachHandlers() { reader_.reset(); }
   // Returns false if the kernel did not receive the reply.
   bool SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments);
+  // Call after a reply that was written without SendReply.
+  void RecordReply(uint64_t unique) { state_.crash_state.requests.EraseRecord(unique); }
+  // For a request that the node's previous process has read. See RequestRecord.
+  void RecordRequest(const SavedRequest& request, uint32_t crash_count);
   // Requires that no handlers are attached.
   void CloseDescriptor();
   // The same, but the caller must close the result.
@@ -48,6 +52,7 @@ class Connection {
   ConnectionState& GetState() { return state_; }
 
  private:
+  Result<DeviceMessage> ReadRecordedMessage();
   Task<> ReadMessages(MessageHandlers& handlers);
 
   real_runtime::RealEventLoop& loop_;

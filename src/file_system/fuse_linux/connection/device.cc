@@ -39,6 +39,20 @@ constexpr uint16_t kCongestionThreshold = 192;
 
 }  // namespace
 
+SavedRequest SaveRequest(const DeviceMessage& message) {
+  std::string bytes(reinterpret_cast<const char*>(&message.header), sizeof(message.header));
+  bytes.append(message.argument_bytes.data(), message.argument_bytes.size());
+  return {std::move(bytes), message.write_data};
+}
+
+DeviceMessage RestoreRequest(const SavedRequest& saved) {
+  ArgumentReader reader(saved.bytes);
+  const auto header = reader.ReadStruct<fuse_in_header>();
+  const std::string_view arguments = reader.ReadBytes(saved.bytes.size());
+  return {header, ArgumentBytes(arguments.begin(), arguments.end()),
+          Buffer::CopyFrom(saved.write_data.GetView())};
+}
+
 int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> segments) {
   fuse_out_header header{.len = sizeof(header), .error = code, .unique = unique};
   boost::container::small_vector<iovec, 8> message{MakeSegment(header)};
@@ -125,14 +139,18 @@ void Device::SetProtocol(const SavedProtocol& protocol) {
                .sends_fuseblk_syncfs = minor_version >= kFuseblkSyncfsVersion};
 }
 
-Result<DeviceMessage> Device::ReadMessage() {
+Result<DeviceMessage> Device::ReadMessage(std::span<char> prefix) {
   char* const start = buffer_.GetMutableData() + kMessageOffset;
+  const std::array<iovec, 2> segments = {
+      {{prefix.data(), prefix.size()},
+       {start + prefix.size(), kBufferSize - kMessageOffset - prefix.size()}}};
   ssize_t size = 0;
   // ENOENT: the request was withdrawn during the read.
   do {
-    size = read(fd_, start, kBufferSize - kMessageOffset);
+    size = readv(fd_, segments.data(), segments.size());
   } while (size < 0 && (errno == EINTR || errno == ENOENT));
   if (size < 0) return MakePosixError(errno);
+  std::copy_n(prefix.data(), std::min<size_t>(prefix.size(), size), start);
   ArgumentReader reader({start, static_cast<size_t>(size)});
   const auto header = reader.ReadStruct<fuse_in_header>();
   const bool is_write = header.opcode == FUSE_WRITE;

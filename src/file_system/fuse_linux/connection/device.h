@@ -16,6 +16,13 @@
 
 namespace wutong::fuse {
 
+// No inode or alias has an id from this one up. See SentinelFile.
+inline constexpr uint64_t kFirstSentinelNode = UINT64_MAX - 3;
+
+SavedRequest SaveRequest(const DeviceMessage& message);
+// Its `read_time` is the earliest, because the caller may have been killed since.
+DeviceMessage RestoreRequest(const SavedRequest& saved);
+
 // Writes a reply, or with a `unique` of 0 a notification. Returns 0 or an errno.
 int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> segments);
 // Logs such a result, unless it is 0 or means that the connection was aborted.
@@ -40,7 +47,8 @@ class Device {
   void SetProtocol(const SavedProtocol& protocol);
   const SavedProtocol& GetProtocol() const { return protocol_; }
   // Fails with the errno of read(2): EAGAIN if no request is waiting, ENODEV after an unmount.
-  Result<DeviceMessage> ReadMessage();
+  // The kernel writes the first bytes of the message to `prefix`.
+  Result<DeviceMessage> ReadMessage(std::span<char> prefix = {});
   // Waits up to 1 ms for a request, and answers it with ENOTCONN.
   // A LOOKUP of one of `interrupted_names` gets EINTR instead.
   void FailNextRequest(const std::set<std::string>& interrupted_names = {});

@@ -125,6 +125,11 @@ bool LinuxKernel::SendReply(uint64_t unique, int posix_errno, std::span<const io
   return was_received;
 }
 
+Task<> LinuxKernel::SendLargeReply(uint64_t unique, std::vector<Buffer> pieces) {
+  co_await large_replies_.SendReply(device_.GetDescriptor(), unique, std::move(pieces));
+  connection_.RecordReply(unique);
+}
+
 void LinuxKernel::GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,
                                 TimeoutFields entry_timeout) {
   watchdog_->SetCutoff(cutoff);
@@ -153,8 +158,9 @@ Task<> LinuxKernel::InvalidateLargeFile(FuseNodeId node) {
 
 // Only the descriptor that has read a request can answer it.
 Task<> LinuxKernel::ReleaseLargeFile(uint64_t unique) {
-  return workers_.RunWork(
+  co_await workers_.RunWork(
       kEvictions, [unique, fd = device_.GetDescriptor()] { WriteMessage(fd, unique, 0, {}); });
+  connection_.RecordReply(unique);
 }
 
 Task<> LinuxKernel::DropPages(FuseNodeId node, uint64_t offset, uint64_t size) {

@@ -34,9 +34,7 @@ class LinuxKernel final : public KernelConnection {
 
   const KernelFeatures& GetFeatures() const override { return device_.GetFeatures(); }
   bool SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) override;
-  Task<> SendLargeReply(uint64_t unique, std::vector<Buffer> pieces) override {
-    return large_replies_.SendReply(device_.GetDescriptor(), unique, std::move(pieces));
-  }
+  Task<> SendLargeReply(uint64_t unique, std::vector<Buffer> pieces) override;
   void GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,
                      TimeoutFields entry_timeout) override;
   GrantSlot AddGrant(FuseNodeId node) override { return watchdog_->GetGrants().AddGrant(node); }

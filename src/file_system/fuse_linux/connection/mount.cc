@@ -33,21 +33,6 @@ void RaiseReadAhead(const std::string& mount_device) {
   std::ofstream("/sys/class/bdi/" + mount_device + "/read_ahead_kb") << kReadAheadSize / kKiB;
 }
 
-SavedRequest SaveRequest(const DeviceMessage& message) {
-  std::string bytes(reinterpret_cast<const char*>(&message.header), sizeof(message.header));
-  bytes.append(message.argument_bytes.data(), message.argument_bytes.size());
-  return {std::move(bytes), message.write_data};
-}
-
-// Its `read_time` is the earliest, because the caller may have been killed since.
-DeviceMessage RestoreRequest(const SavedRequest& saved) {
-  ArgumentReader reader(saved.bytes);
-  const auto header = reader.ReadStruct<fuse_in_header>();
-  const std::string_view arguments = reader.ReadBytes(saved.bytes.size());
-  return {header, ArgumentBytes(arguments.begin(), arguments.end()),
-          Buffer::CopyFrom(saved.write_data.GetView())};
-}
-
 // What a mount has apart from its handlers. Creating these can fail.
 struct MountParts {
   std::unique_ptr<Connection> connection;
@@ -62,11 +47,17 @@ struct MountParts {
   NestedMountRecord nested_mounts;
 };
 
+// The node's previous process, whose connection continues.
+struct Predecessor {
+  const SavedMount* saved = nullptr;      // Null for a new connection.
+  const CrashedMount* crashed = nullptr;  // Set if it has crashed.
+};
+
 // Passes each message through RequestDrain and SyncCalls to the RequestDispatcher.
 class MountHandlers final : public MessageHandlers {
  public:
   MountHandlers(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, MountParts& parts,
-                const SavedMount* saved)
+                Predecessor predecessor)
       : kernel_(*parts.kernel),
         processes_(*parts.processes),
         workers_(parts.kernel->GetWorkers()),
@@ -75,6 +66,13 @@ class MountHandlers final : public MessageHandlers {
         sync_calls_(loop, file_system, *parts.kernel, *parts.processes, dispatcher_,
                     parts.mount_point, parts.kernel->GetWatchdog()) {
     dispatcher_.SetPendingMounts(parts.pending_mounts);
+    const SavedMount* const saved = predecessor.saved;
+    if (predecessor.crashed != nullptr) {
+      held_messages_.emplace();
+      dispatcher_.RecoverState(saved->handlers, std::move(parts.lock_holder_file),
+                               parts.device_number);
+      return;
+    }
     if (saved == nullptr) {
       dispatcher_.GetLockHolders().StartTracking(std::move(parts.lock_holder_file),
                                                  parts.device_number);
@@ -91,6 +89,16 @@ class MountHandlers final : public MessageHandlers {
   RequestDispatcher& GetDispatcher() { return dispatcher_; }
   SyncCalls& GetSyncCalls() { return sync_calls_; }
 
+  // After a crash, no message is dispatched until the end of this task.
+  Task<> DispatchHeldMessages() {
+    co_await dispatcher_.WaitForUnknownGrants();
+    for (DeviceMessage& message : TakeHeldMessages()) DispatchMessage(std::move(message));
+  }
+  bool IsHoldingMessages() const { return held_messages_.has_value(); }
+  std::vector<DeviceMessage> TakeHeldMessages() {
+    return std::exchange(held_messages_, std::nullopt).value_or(std::vector<DeviceMessage>());
+  }
+
   // A write that holds memory may itself wait for a worker's request.
   bool HasCapacity() override {
     return dispatcher_.GetWriteMemory().IsAvailable() || workers_.MayWaitForRequest();
@@ -99,6 +107,7 @@ class MountHandlers final : public MessageHandlers {
     co_await RunWithTimeout(dispatcher_.GetWriteMemory().WaitUntilAvailable(), kWorkerPollInterval);
   }
   void DispatchMessage(DeviceMessage message) override {
+    if (held_messages_) return held_messages_->push_back(std::move(message));
     if (!kernel_.GetFeatures().sends_syncfs && sync_calls_.GetSentinel().HandleMessage(message)) {
       return;
     }
@@ -109,6 +118,7 @@ class MountHandlers final : public MessageHandlers {
     drain_.HandleMessage(std::move(message));
   }
   void RecordConnectionEnd() override {
+    held_messages_.reset();
     drain_.ResumeRequests();
     sync_calls_.Disconnect();
     dispatcher_.FailRequests();
@@ -120,6 +130,7 @@ class MountHandlers final : public MessageHandlers {
   WorkerPool& workers_;
   RequestDispatcher dispatcher_;
   SyncCalls sync_calls_;
+  std::optional<std::vector<DeviceMessage>> held_messages_;
   RequestDrain drain_{dispatcher_, [this](DeviceMessage message) {
                         sync_calls_.Resume();
                         sync_calls_.DispatchMessage(std::move(message));
@@ -129,18 +140,16 @@ class MountHandlers final : public MessageHandlers {
 class FuseMount final : public Mount {
  public:
   FuseMount(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, MountParts parts,
-            const SavedMount* saved = nullptr)
+            Predecessor predecessor = {})
       : loop_(loop),
         file_system_(file_system),
         parts_(std::move(parts)),
-        handlers_(loop, file_system, parts_, saved),
+        handlers_(loop, file_system, parts_, predecessor),
         readers_(loop) {
     file_system.SetKernelCache(&handlers_.GetDispatcher());
-    if (saved != nullptr) {
-      for (const SavedRequest& request : saved->requests) {
-        handlers_.DispatchMessage(RestoreRequest(request));
-      }
-    }
+    if (predecessor.saved != nullptr) RestoreRequests(predecessor);
+    if (predecessor.crashed != nullptr) readers_.Spawn(handlers_.DispatchHeldMessages());
+    if (GetCrashState().memory) readers_.Spawn(CompleteCrashState());
     parts_.connection->AttachHandlers(handlers_);
     readers_.Spawn(PublishLeaseDeadline());
     completion_reader_.Spawn(ReadCompletions(parts_.kernel->GetWorkers()));
@@ -152,6 +161,8 @@ class FuseMount final : public Mount {
 
   void Disconnect() override {
     if (!parts_.connection->IsOpen()) return;
+    if (GetCrashState().memory) GetCrashState().memory->is_complete = false;
+    GetCrashState() = CrashState();
     handlers_.GetDrain().ResumeRequests();
     file_system_.SetKernelCache(nullptr);
     readers_.Close();
@@ -159,6 +170,9 @@ class FuseMount final : public Mount {
     handlers_.GetSyncCalls().Disconnect();
     const std::set<std::string> mount_names = ScanNestedMounts();
     parts_.kernel->DropPagesOfOpenFiles();
+    for (const DeviceMessage& message : handlers_.TakeHeldMessages()) {
+      parts_.connection->GetDevice().FailRequest(message, mount_names);
+    }
     handlers_.GetDispatcher().InterruptLookups(mount_names);
     handlers_.GetDispatcher().FailRequests();
     if (!mount_names.empty()) FailQueuedRequests(mount_names);
@@ -198,6 +212,7 @@ class FuseMount final : public Mount {
     if (IsRestoringViews() || parts_.pending_mounts->HasPaths()) {
       return "the nested mounts of the previous mount are not restored";
     }
+    if (handlers_.IsHoldingMessages()) return "the mount is recovering from a crash";
     return handlers_.GetDrain().AdvanceDrain(
         !parts_.kernel->GetWorkers().IsIdle() ||
         parts_.kernel->GetWriteBackWorkers().MayWaitForRequest());
@@ -243,6 +258,26 @@ class FuseMount final : public Mount {
   }
 
  private:
+  CrashState& GetCrashState() { return parts_.connection->GetState().crash_state; }
+
+  void RestoreRequests(Predecessor predecessor) {
+    std::map<uint64_t, uint32_t> crash_counts;
+    if (predecessor.crashed != nullptr) crash_counts = predecessor.crashed->crash_counts;
+    for (const SavedRequest& request : predecessor.saved->requests) {
+      DeviceMessage message = RestoreRequest(request);
+      parts_.connection->RecordRequest(request, crash_counts[message.header.unique]);
+      handlers_.DispatchMessage(std::move(message));
+    }
+  }
+
+  // Only a new mount restores views and nested mounts.
+  Task<> CompleteCrashState() {
+    constexpr Duration kPendingMountPollInterval = 100ms;
+    while (IsRestoringViews()) co_await Sleep(kWorkerPollInterval);
+    while (parts_.pending_mounts->HasPaths()) co_await Sleep(kPendingMountPollInterval);
+    GetCrashState().memory->is_complete = true;
+  }
+
   // The pools whose threads have files of the mount open.
   std::vector<WorkerPool*> ListFileWorkers() {
     std::vector<WorkerPool*> pools{&parts_.kernel->GetWriteBackWorkers()};
@@ -310,6 +345,44 @@ class FuseMount final : public Mount {
   TaskScope completion_reader_{loop_};  // A blocked worker can complete after Disconnect.
 };
 
+Result<> LaunchWatchdog(Connection& connection, Watchdog& watchdog, const CrashOptions& options,
+                        const NestedMountRecord& record, const std::string& mount_device) {
+  if (options.timeout > 0ns) {
+    const SavedMount mount{.mount_point = record.mount_point,
+                           .device_number = mount_device,
+                           .protocol = connection.GetDevice().GetProtocol()};
+    CrashStateFile file = TRY(CrashStateFile::Create(
+        {static_cast<uint64_t>(options.timeout / 1ms), {options.identity, mount}}));
+    connection.GetState().crash_state = CrashState::Create(file.memory);
+    watchdog.SetCrashState(std::move(file), TRY(options.create_listener()));
+  }
+  return watchdog.LaunchProcess(record);
+}
+
+Result<std::unique_ptr<Mount>> ContinueConnection(real_runtime::RealEventLoop& loop,
+                                                  fs::FileSystem& file_system,
+                                                  const MountOptions& options,
+                                                  Predecessor predecessor) {
+  const SavedMount& saved = *predecessor.saved;
+  MountParts parts{.connection = std::make_unique<Connection>(
+                       loop, real_runtime::OwnedDescriptor(saved.device_fd)),
+                   .statistics = options.statistics,
+                   .lock_holder_file = TRY(LockHolderFile::Open(options.lock_holder_path)),
+                   .device_number = ParseDeviceNumber(saved.device_number),
+                   .mount_point = saved.mount_point,
+                   .pending_mounts = std::make_shared<PendingMounts>(options.pending_mount_path),
+                   .nested_mounts = {saved.mount_point, options.nested_mount_path}};
+  parts.connection->GetDevice().SetProtocol(saved.protocol);
+  parts.kernel = TRY(LinuxKernel::Create(*parts.connection, saved.mount_point, saved.device_number,
+                                         &saved.watchdog));
+  TRY(LaunchWatchdog(*parts.connection, parts.kernel->GetWatchdog(), options.crash,
+                     parts.nested_mounts, saved.device_number));
+  parts.processes =
+      std::make_unique<LinuxProcessInspector>(parts.kernel->GetWorkers(), saved.device_number,
+                                              parts.kernel->GetFeatures().supports_direct_mappings);
+  return std::make_unique<FuseMount>(loop, file_system, std::move(parts), predecessor);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop,
@@ -336,7 +409,8 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
   const std::string& mount_device = mount.device_number;
   RaiseReadAhead(mount_device);
   auto kernel = TRY(LinuxKernel::Create(*connection, path, mount_device, /*predecessor=*/nullptr));
-  TRY(kernel->GetWatchdog().LaunchProcess(nested_mounts));
+  TRY(LaunchWatchdog(*connection, kernel->GetWatchdog(), options.crash, nested_mounts,
+                     mount_device));
   auto processes = std::make_unique<LinuxProcessInspector>(
       kernel->GetWorkers(), mount_device, kernel->GetFeatures().supports_direct_mappings);
   return std::make_unique<FuseMount>(
@@ -349,22 +423,14 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
 Result<std::unique_ptr<Mount>> ContinueMount(real_runtime::RealEventLoop& loop,
                                              fs::FileSystem& file_system,
                                              const MountOptions& options, const SavedMount& saved) {
-  MountParts parts{.connection = std::make_unique<Connection>(
-                       loop, real_runtime::OwnedDescriptor(saved.device_fd)),
-                   .statistics = options.statistics,
-                   .lock_holder_file = TRY(LockHolderFile::Open(options.lock_holder_path)),
-                   .device_number = ParseDeviceNumber(saved.device_number),
-                   .mount_point = saved.mount_point,
-                   .pending_mounts = std::make_shared<PendingMounts>(options.pending_mount_path),
-                   .nested_mounts = {saved.mount_point, options.nested_mount_path}};
-  parts.connection->GetDevice().SetProtocol(saved.protocol);
-  parts.kernel = TRY(LinuxKernel::Create(*parts.connection, saved.mount_point, saved.device_number,
-                                         &saved.watchdog));
-  TRY(parts.kernel->GetWatchdog().LaunchProcess(parts.nested_mounts));
-  parts.processes =
-      std::make_unique<LinuxProcessInspector>(parts.kernel->GetWorkers(), saved.device_number,
-                                              parts.kernel->GetFeatures().supports_direct_mappings);
-  return std::make_unique<FuseMount>(loop, file_system, std::move(parts), &saved);
+  return ContinueConnection(loop, file_system, options, {&saved});
+}
+
+Result<std::unique_ptr<Mount>> RecoverMount(real_runtime::RealEventLoop& loop,
+                                            fs::FileSystem& file_system,
+                                            const MountOptions& options,
+                                            const CrashedMount& crashed) {
+  return ContinueConnection(loop, file_system, options, {&crashed.mount, &crashed});
 }
 
 }  // namespace wutong::fuse

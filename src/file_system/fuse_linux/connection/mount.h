@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "fs/file_system.h"
 #include "fuse/request_statistics.h"
+#include "real_runtime/posix.h"
 
 namespace wutong::real_runtime {
 class RealEventLoop;
@@ -13,7 +14,15 @@ class RealEventLoop;
 
 namespace wutong::fuse {
 
+struct CrashedMount;
 struct SavedMount;
+
+// See docs/restarts.md#crashes.
+struct CrashOptions {
+  Duration timeout{};    // How long the watchdog waits for the next process. 0 disables this.
+  std::string identity;  // The next process continues the mount only if it has the same.
+  std::function<Result<real_runtime::OwnedDescriptor>()> create_listener;  // See keeper_protocol.h.
+};
 
 struct MountOptions {
   std::string mount_point;        // An existing directory.
@@ -28,6 +37,7 @@ struct MountOptions {
   std::string pending_mount_path;
   // The file of the NestedMountRecord. See fuse_linux/mounts/view_isolation.h.
   std::string nested_mount_path;
+  CrashOptions crash;
 };
 
 // A mounted file system of type "fuse.wutong". Use it on the loop's thread. Destruction
@@ -76,5 +86,10 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
 Result<std::unique_ptr<Mount>> ContinueMount(real_runtime::RealEventLoop& loop,
                                              fs::FileSystem& file_system,
                                              const MountOptions& options, const SavedMount& saved);
+// The same after a crash of that process.
+Result<std::unique_ptr<Mount>> RecoverMount(real_runtime::RealEventLoop& loop,
+                                            fs::FileSystem& file_system,
+                                            const MountOptions& options,
+                                            const CrashedMount& crashed);
 
 }  // namespace wutong::fuse

@@ -12,8 +12,13 @@ constexpr uint64_t kPartsPerRange = 16;
 // A drop that is only slow is split too, which does no harm.
 constexpr Duration kBlockedDropTime = 300us;
 
-template <typename Function>
-std::future<void> RunInDropThread(int device_fd, Function function) {
+bool HasEnded(const std::future<void>& drop, Duration timeout = 0ns) {
+  return drop.wait_for(timeout) == std::future_status::ready;
+}
+
+}  // namespace
+
+std::future<void> RunInDropThread(int device_fd, std::function<void()> function) {
   return std::async(std::launch::async, [device_fd, function = std::move(function)] {
     // This thread can survive SIGKILL, and must then not keep the pipe of StartConnectionAborter.
     CHECK(close_range(device_fd + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0);
@@ -21,12 +26,6 @@ std::future<void> RunInDropThread(int device_fd, Function function) {
     function();
   });
 }
-
-bool HasEnded(const std::future<void>& drop, Duration timeout = 0ns) {
-  return drop.wait_for(timeout) == std::future_status::ready;
-}
-
-}  // namespace
 
 std::future<void> DropPagesInThread(int device_fd, std::vector<FuseNodeId> nodes) {
   return RunInDropThread(device_fd, [device_fd, nodes = std::move(nodes)] {

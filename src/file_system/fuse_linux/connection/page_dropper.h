@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <future>
 #include <map>
 #include <mutex>
@@ -10,6 +11,8 @@
 
 namespace wutong::fuse {
 
+// The thread keeps no descriptor but `device_fd` and the standard ones.
+std::future<void> RunInDropThread(int device_fd, std::function<void()> function);
 std::future<void> DropPagesInThread(int device_fd, std::vector<FuseNodeId> nodes);
 
 // Drops the cached pages of files while the node answers no request. Mappings and splice(2) use

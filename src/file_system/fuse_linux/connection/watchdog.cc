@@ -17,6 +17,7 @@
 #include "fuse_linux/connection/connection_aborter.h"
 #include "fuse_linux/connection/device.h"
 #include "fuse_linux/connection/exit_confirmation.h"
+#include "fuse_linux/connection/mount_keeper.h"
 #include "fuse_linux/connection/page_dropper.h"
 #include "fuse_linux/connection/timeout_guard.h"
 #include "fuse_linux/procfs/proc_reader.h"
@@ -35,6 +36,8 @@ constexpr int kLeaseTimerDescriptor = kOpenFilesDescriptor + 1;
 constexpr int kExitStateDescriptor = kLeaseTimerDescriptor + 1;
 constexpr int kRecordLockDescriptor = kExitStateDescriptor + 1;
 constexpr int kAborterPipeDescriptor = kRecordLockDescriptor + 1;
+constexpr int kCrashStateDescriptor = kAborterPipeDescriptor + 1;
+constexpr int kListenerDescriptor = kCrashStateDescriptor + 1;
 
 // The node can renew its lease and fill pages before it sets the new deadline.
 constexpr Duration kPageDropInterval = 500ms;
@@ -65,7 +68,9 @@ void InvalidateGrants(const GrantTable& table, int device_fd) {
 
 // Returns whether the kernel can answer nothing from its caches. An aborted connection takes no
 // invalidation, but keeps them.
-bool InvalidateAfterNodeExit(const GrantTable& table, Device& device) {
+bool InvalidateAfterNodeExit(const GrantTable& table, Device& device,
+                             const std::function<void()>& handle_requests) {
+  if (!IsRuleEnabled("invalidate_after_exit")) return true;
   const TimePoint deadline = std::chrono::steady_clock::now() + 1s;
   std::vector<FuseNodeId> nodes = table.ListGrants();
   const auto invalidate = [&](FuseNodeId node) {
@@ -73,7 +78,7 @@ bool InvalidateAfterNodeExit(const GrantTable& table, Device& device) {
   };
   for (std::erase_if(nodes, invalidate); !nodes.empty(); std::erase_if(nodes, invalidate)) {
     if (std::chrono::steady_clock::now() >= deadline) return false;
-    device.FailNextRequest();
+    handle_requests();
   }
   pollfd connection{.fd = device.GetDescriptor()};
   return poll(&connection, 1, /*timeout=*/0) == 0;  // POLLERR after an abort.
@@ -91,52 +96,93 @@ ExitState ReadExitState() {
   return {state.ReadStruct<fuse_out_header>().unique, {state.ReadName(), state.ReadName()}};
 }
 
+// syncfs(2) must find this error when its SETATTR ends.
+void FailHeldWriteBack(int posix_errno) {
+  const uint64_t unique = ReadExitState().held_write_back;
+  if (unique != 0) WriteMessage(kDeviceDescriptor, unique, -posix_errno, {});
+}
+
 // Ends the requests that the node has read. The kernel would do so in an arbitrary order at the
 // last close of the node's descriptor. Returns the scan, whose destructor waits for it.
-std::future<void> EndRequestsOfNode(Device& device) {
-  const ExitState state = ReadExitState();
-  // syncfs(2) must find this error when its SETATTR ends.
-  if (state.held_write_back != 0) {
-    WriteMessage(kDeviceDescriptor, state.held_write_back, -ENOTCONN, {});
-  }
-  const NestedMountRecord& record = state.record;
+std::future<void> EndRequestsOfNode(Device& device, std::optional<MountKeeper>& keeper) {
+  const NestedMountRecord record = ReadExitState().record;
   const auto is_late = std::make_shared<std::atomic<bool>>();
   std::future<void> scan = std::async(std::launch::async, [=] { record.Save(*is_late); });
   const std::vector<DeviceMessage> lookups = device.DeferLookupsDuring(scan);
   *is_late = true;
   for (const DeviceMessage& lookup : lookups) device.FailRequest(lookup);
+  if (keeper) keeper->FailRequests();
   close(kDeviceDescriptor);
   ReleaseAborterDevice(kAborterPipeDescriptor);
   return scan;
 }
 
-// A worker thread of a killed node can wait uninterruptibly for a page or a directory whose
-// request the node has not read. It would keep the connection open and the process unreaped, so
-// that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
-Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table,
-                        std::shared_ptr<const GrantTable> open_files,
-                        std::shared_ptr<PageDropper> dropper) {
-  real_runtime::OwnedDescriptor node_pidfd(static_cast<int>(syscall(SYS_pidfd_open, getppid(), 0)));
-  if (!node_pidfd) return real_runtime::MakeErrnoError(ErrorCode::kIo, "pidfd_open failed");
+// What the watchdog process uses once the node's event loop has stopped.
+struct NodeExitHandler {
+  // Returns true if the node's next process has taken the connection.
+  bool KeepMount(Device& device) {
+    const Result<CrashSettings> settings = crash_state->ReadSettings();
+    CHECK(settings.has_value());
+    FailHeldWriteBack(EIO);
+    keeper.emplace(*crash_state->memory, *settings, node_pid,
+                   MountKeeper::Descriptors{kDeviceDescriptor,
+                                            device_fd,
+                                            node_pidfd.Get(),
+                                            kListenerDescriptor,
+                                            {0, kExitStateDescriptor, kAborterPipeDescriptor}});
+    if (!keeper->WaitForNodeExit()) return false;
+    is_invalidated = InvalidateAfterNodeExit(*table, device, [this] { keeper->ReadRequests(); });
+    if (!keeper->DropPages(open_files->ListGrants())) return false;
+    if (*is_invalidated) ConfirmInvalidation(kExitSocketDescriptor);
+    dup2(STDIN_FILENO, kExitSocketDescriptor);  // The report waits for this close.
+    Log(LogLevel::kInfo, "the node has crashed; calls on its mount wait up to {} ms for its start",
+        settings->timeout_ms);
+    return keeper->WaitForSuccessor();
+  }
+
+  // A worker thread of a killed node can wait uninterruptibly for a page or a directory whose
+  // request the node has not read. It would keep the connection open and the process unreaped, so
+  // that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
+  [[noreturn]] void HandleNodeExit() {
+    has_node_exited = true;
+    Device device(device_fd);
+    if (crash_state && crash_state->memory->IsUsable() && KeepMount(device)) _exit(0);
+    FailHeldWriteBack(ENOTCONN);
+    [[maybe_unused]] const std::future<void> scan = EndRequestsOfNode(device, keeper);
+    pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
+    while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
+    if (!is_invalidated) {
+      is_invalidated = InvalidateAfterNodeExit(*table, device, [&] { device.FailNextRequest(); });
+    }
+    dropper->CompleteDrops(open_files->ListGrants(), device);
+    if (*is_invalidated) ConfirmInvalidation(kExitSocketDescriptor);
+    _exit(0);
+  }
+
+  int device_fd;
+  std::shared_ptr<const GrantTable> table;
+  std::shared_ptr<const GrantTable> open_files;
+  std::shared_ptr<PageDropper> dropper;
+  pid_t node_pid = getppid();
+  real_runtime::OwnedDescriptor node_pidfd{static_cast<int>(syscall(SYS_pidfd_open, node_pid, 0))};
+  // An error if the mount ends with the node.
+  Result<CrashStateFile> crash_state =
+      CrashStateFile::Attach(real_runtime::OwnedDescriptor(dup(kCrashStateDescriptor)));
+  std::optional<MountKeeper> keeper;
+  std::optional<bool> is_invalidated;
+};
+
+Result<> StartNodeExitHandler(std::shared_ptr<NodeExitHandler> handler) {
+  if (!handler->node_pidfd) return MakeError(ErrorCode::kIo, "pidfd_open failed");
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, kNodeExitSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, kNodeExitSignal);
-  std::thread([device_fd, signals, table = std::move(table), open_files = std::move(open_files),
-               dropper = std::move(dropper), invalidates = IsRuleEnabled("invalidate_after_exit"),
-               node_pidfd = std::move(node_pidfd)] {
+  std::thread([signals, handler = std::move(handler)] {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
-    has_node_exited = true;
-    Device device(device_fd);
-    pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
-    [[maybe_unused]] const std::future<void> scan = EndRequestsOfNode(device);
-    while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
-    const bool is_invalidated = !invalidates || InvalidateAfterNodeExit(*table, device);
-    dropper->CompleteDrops(open_files->ListGrants(), device);
-    if (is_invalidated) ConfirmInvalidation(kExitSocketDescriptor);
-    _exit(0);
+    handler->HandleNodeExit();
   }).detach();
   return {};
 }
@@ -151,7 +197,8 @@ Result<> RunWatchdog() {
   const std::shared_ptr<const GrantTable> open_files =
       TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kOpenFilesDescriptor)));
   const auto dropper = std::make_shared<PageDropper>(device.Get());
-  TRY(HandleNodeExit(device.Get(), table, open_files, dropper));
+  TRY(StartNodeExitHandler(
+      std::make_shared<NodeExitHandler>(device.Get(), table, open_files, dropper)));
   std::thread([record = ReadExitState().record] { record.TrackOwnView(has_node_exited); }).detach();
   std::thread([open_files, dropper] {
     for (uint64_t count = 0; read(kLeaseTimerDescriptor, &count, sizeof(count)) > 0;) {
@@ -206,6 +253,10 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::stri
 // It would wait forever for a worker thread that a request blocks.
 void Watchdog::HandleFatalSignal(int signal_number) {
   if (const Watchdog* watchdog = current_watchdog) {
+    // The event loop of another thread would keep changing the state.
+    if (const auto& memory = watchdog->crash_state_.memory; memory && gettid() != getpid()) {
+      memory->is_complete = false;
+    }
     // Closes the device and the pipe, but keeps other threads from reusing their numbers.
     dup2(watchdog->timer_.Get(), watchdog->device_fd_);
     dup2(watchdog->timer_.Get(), watchdog->aborter_pipe_.Get());
@@ -227,7 +278,9 @@ Result<> Watchdog::StartProcess() {
                                   record_lock_.Get()};
   // An aborted connection would take none of the process's invalidations.
   const real_runtime::OwnedDescriptor null_device(open("/dev/null", O_WRONLY | O_CLOEXEC));
-  descriptors.push_back(aborter_pipe_ ? aborter_pipe_.Get() : null_device.Get());
+  for (const auto* descriptor : {&aborter_pipe_, &crash_state_.descriptor, &listener_}) {
+    descriptors.push_back((*descriptor ? *descriptor : null_device).Get());
+  }
   pid_ = TRY(host::StartChildProcess({.arguments = {GetOwnProcessPath("exe"), kWatchdogCommand},
                                       .descriptors = std::move(descriptors),
                                       .dies_with_parent = true}));
@@ -244,6 +297,11 @@ void Watchdog::RestartExitedProcess() {
   const Result<> result = StartProcess();
   Log(LogLevel::kWarning, "the watchdog process has exited; {}",
       result ? "restarted it" : result.error().message);
+}
+
+void Watchdog::SetCrashState(CrashStateFile file, real_runtime::OwnedDescriptor listener) {
+  crash_state_ = std::move(file);
+  listener_ = std::move(listener);
 }
 
 Result<> Watchdog::LaunchProcess(const NestedMountRecord& record) {
@@ -307,6 +365,8 @@ void Watchdog::Stop() {
   lease_timer_ = real_runtime::OwnedDescriptor();
   exit_state_ = real_runtime::OwnedDescriptor();
   record_lock_ = real_runtime::OwnedDescriptor();
+  crash_state_ = CrashStateFile();
+  listener_ = real_runtime::OwnedDescriptor();
   for (GrantTable* table : {table_.get(), open_files_.get()}) {
     if (table != nullptr) table->CloseDescriptor();
   }

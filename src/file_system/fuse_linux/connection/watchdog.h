@@ -8,6 +8,7 @@
 
 #include <memory>
 
+#include "fuse_linux/connection/crash_state_file.h"
 #include "fuse_linux/connection/grant_table.h"
 #include "fuse_linux/connection/saved_mount.h"
 #include "fuse_linux/mounts/view_isolation.h"
@@ -24,7 +25,7 @@ Result<> RunWatchdog();
 // Owns the watchdog process, which keeps the connection open. Once the thread that created it has
 // ended, the process fails the held write-back, saves the NestedMountRecord, and fails all other
 // requests. After the node's last thread, it invalidates the grants, drops the pages, calls
-// ConfirmInvalidation and exits.
+// ConfirmInvalidation and exits. With a usable crash state, it runs a MountKeeper instead.
 class Watchdog {
  public:
   // The argument of ConfirmInvalidation, for all watchdogs of this process. Set it before Start.
@@ -37,6 +38,8 @@ class Watchdog {
   Watchdog(const Watchdog&) = delete;
   ~Watchdog() { Stop(); }
 
+  // Lets the mount survive a crash. Call it before LaunchProcess. See keeper_protocol.h.
+  void SetCrashState(CrashStateFile file, real_runtime::OwnedDescriptor listener);
   // Starts the process. Call it once, before the mount answers.
   Result<> LaunchProcess(const NestedMountRecord& record);
   // `unique` is that of the WRITE whose failure makes syncfs(2) fail; see SentinelFile.
@@ -71,6 +74,8 @@ class Watchdog {
   real_runtime::OwnedDescriptor exit_state_;
   real_runtime::OwnedDescriptor record_lock_;
   real_runtime::OwnedDescriptor aborter_pipe_;
+  CrashStateFile crash_state_;
+  real_runtime::OwnedDescriptor listener_;
   pid_t pid_ = 0;
   pid_t predecessor_pid_ = 0;
   TimePoint armed_cutoff_;

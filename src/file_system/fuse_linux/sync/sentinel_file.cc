@@ -16,8 +16,8 @@ namespace {
 constexpr WorkerPool::WorkKind kWriterThread = WorkerPool::WorkKind::kInodes;
 constexpr WorkerPool::WorkKind kReaderThread = WorkerPool::WorkKind::kEntries;
 
-// No inode or alias has these ids. The directory keeps events from inotify watches on the root.
-constexpr uint64_t kDirectoryNode = UINT64_MAX - 3;
+// The directory keeps events from inotify watches on the root.
+constexpr uint64_t kDirectoryNode = kFirstSentinelNode;
 constexpr uint64_t kSentinelNode = UINT64_MAX - 2;
 constexpr std::array<uint64_t, 2> kErrorNodes = {UINT64_MAX - 1, UINT64_MAX};
 constexpr char kSentinelName[] = "sentinel";

@@ -1,0 +1,146 @@
+#include "fuse/handover/crash_recovery.h"
+
+#include "fuse/dispatcher.h"
+#include "fuse/policy/timeouts.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fuse {
+namespace {
+
+std::vector<HandleRecord> ListKernelHandles(const CrashMemory& memory,
+                                            const std::set<uint64_t>& unanswered_uniques) {
+  std::vector<HandleRecord> handles = memory.handles.ListRecords();
+  std::erase_if(handles, [&](const HandleRecord& handle) {
+    return unanswered_uniques.contains(handle.open_unique);
+  });
+  return handles;
+}
+
+SavedNodeIds RecoverNodeIds(const CrashMemory& memory) {
+  std::vector<NodeRecord> nodes = memory.nodes.ListRecords();
+  std::ranges::sort(nodes, {}, &NodeRecord::key);
+  SavedNodeIds saved;
+  for (const NodeRecord& node : nodes) {
+    const FuseNodeId id{node.key};
+    saved.nodes.emplace_back(id, node.parent, node.lookup_count, node.key_hash, node.is_moving,
+                             node.is_retired, /*may_move=*/false, node.was_retired_unused,
+                             node.handle_count);
+    if (!NodeIdTable::IsAlias(id)) continue;
+    saved.aliases[node.inode].push_back(id);
+    saved.alias_count = NodeIdTable::GetAliasNumber(id);
+  }
+  return saved;
+}
+
+}  // namespace
+
+SavedHandlers RecoverHandlers(const CrashMemory& memory,
+                              const std::set<uint64_t>& unanswered_uniques) {
+  SavedHandlers saved{.node_ids = RecoverNodeIds(memory)};
+  for (const SharedMemoryRecord& file : memory.shared_memory_files.ListRecords()) {
+    saved.shared_memory_files.emplace_back(file.key, file.lock_offset, file.lookup_count,
+                                           file.has_ambiguous_name, /*is_removed_locally=*/false,
+                                           file.needs_handle_lock);
+  }
+  for (const HandleRecord& handle : ListKernelHandles(memory, unanswered_uniques)) {
+    saved.open_files.push_back({.handle = handle.key,
+                                .inode = handle.inode,
+                                .serial_number = handle.serial_number,
+                                .opener_id = handle.opener_id,
+                                .opener_process_id = handle.opener_process_id,
+                                .is_directory = handle.is_directory,
+                                .is_readable = handle.is_readable,
+                                .is_writable = handle.is_writable,
+                                .needs_flush = handle.needs_flush,
+                                .is_direct = handle.is_direct,
+                                .is_program = handle.is_program});
+  }
+  for (const HolderRecord& holder : memory.holders.ListRecords()) {
+    saved.held_locks.push_back({holder.key - 1, holder.handle, holder.owner});
+  }
+  return saved;
+}
+
+// The recovery of the log lists the files as interrupted, so no handle counts as a writer again.
+fs::SavedFiles RecoverFiles(const CrashMemory& memory,
+                            const std::set<uint64_t>& unanswered_uniques) {
+  std::map<fs::InodeNumber, fs::SavedFile> files;
+  std::set<fs::InodeNumber> changed_inodes;
+  for (const HandleRecord& handle : ListKernelHandles(memory, unanswered_uniques)) {
+    files[handle.inode].handles.push_back(
+        {.id = handle.key,
+         .is_directory = handle.is_directory,
+         .has_lost_lock = handle.needs_flush || handle.has_volatile_state,
+         .has_program_lock = handle.is_program});
+    if (handle.needs_flush) changed_inodes.insert({handle.inode, handle.directory});
+  }
+  fs::SavedFiles saved{.last_handle_id = memory.last_handle};
+  for (auto& [inode, file] : files) {
+    file.inode = inode;
+    // The next fsync(2) of each of these handles reports the loss.
+    if (changed_inodes.contains(inode)) {
+      file.failure_count = file.last_drop_number = file.reported_drop_number = 1;
+      file.last_errno = EIO;
+    }
+    saved.files.push_back(std::move(file));
+  }
+  return saved;
+}
+
+bool MayFollowUnknownLookup(HandlerContext& context, const Request& request) {
+  const CachePolicy& policy = context.policy;
+  if (!policy.lookups.MayLackLookups(request.start_time)) return false;
+  ArgumentReader arguments = request.arguments;
+  if (request.header.opcode == FUSE_RENAME) {
+    arguments.ReadStruct<fuse_rename_in>();
+  } else if (request.header.opcode == FUSE_RENAME2) {
+    arguments.ReadStruct<fuse_rename2_in>();
+  } else if (request.header.opcode != FUSE_UNLINK) {
+    return false;
+  }
+  const EntryKey key{request.node, arguments.ReadName()};
+  const ThreadId thread_id = request.call->thread_id;
+  return policy.lookups.FindLookedUpNode(thread_id, key) == FuseNodeId::kNone &&
+         !policy.entries.FindEntry(key) && policy.lookups.CanRetry(thread_id);
+}
+
+void LockHolders::RecoverLostLocks(const SavedHandlers& saved,
+                                   std::unique_ptr<LockHolderStore> store, uint64_t device) {
+  store_ = std::move(store);
+  device_ = device;
+  std::vector<SavedHeldLock> locks = saved.held_locks;
+  std::erase_if(locks, [this](const SavedHeldLock& lock) { return !handles_.IsOpen(lock.handle); });
+  for (const SavedHeldLock& lock : locks) MirrorHolder(lock.slot, lock.handle, lock.owner);
+  former_holders_.LoadLostLocks(*store_, device, locks);
+}
+
+// The watchdog has dropped all pages of these files, so no thread is reading one.
+void RequestDispatcher::RecoverState(const SavedHandlers& saved,
+                                     std::unique_ptr<LockHolderStore> store, uint64_t device) {
+  context_.policy.nodes.RestoreState(saved.node_ids);
+  context_.shared_memory_files.RestoreState(saved.shared_memory_files);
+  std::set<fs::InodeNumber> inodes;
+  for (const SavedOpenFile& file : saved.open_files) {
+    handles_.RestoreHandle(file);
+    if (file.is_directory) continue;
+    InodeRecord& record = *handles_.GetFile(file.handle).record;
+    record.TakeUnknownReaders();
+    record.RecordReader(file.opener_id);
+    if (!context_.file_system.CheckHandle(file.handle)) record.ForbidTimeouts();
+    inodes.insert(file.inode);
+  }
+  for (const fs::InodeNumber inode : inodes) {
+    context_.checksums.RecordLostFileLock(inode);
+    InvalidateInode(inode);
+  }
+  holders_.RecoverLostLocks(saved, std::move(store), device);
+  working_directories_.RecordLostNameLock(std::nullopt);
+}
+
+Task<> RequestDispatcher::WaitForUnknownGrants() {
+  co_await context_.cache.RunGracePeriod({});
+  co_await Sleep(kMaxCacheTimeout + kMaxTimeoutRounding);
+  context_.policy.lookups.RecordCrash(context_.loop.GetTime());
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,119 @@
+// What the kernel has got from a connection, in memory that the watchdog reads if the node crashes.
+// Both run one program, so the layout is no format. See docs/restarts.md#crashes.
+#pragma once
+
+#include <linux/fuse.h>
+
+#include <memory>
+
+#include "fuse/handover/shared_table.h"
+#include "fuse/policy/kernel_types.h"
+
+namespace wutong::fuse {
+
+// An unanswered request, or one whose reply has just been written. The kernel writes its first
+// kMessageSize bytes, so no request is read without a record.
+struct RequestRecord {
+  static constexpr size_t kCapacity = size_t{1} << 17;
+  static constexpr size_t kMessageSize = 640;  // A rename of two of the longest names fits.
+
+  uint32_t size = 0;
+  uint32_t opcode = 0;
+  uint64_t key = 0;  // The `unique`.
+  std::array<char, kMessageSize - 16> other_bytes{};
+  uint32_t crash_count = 0;  // Of the processes that have crashed without answering it.
+};
+static_assert(offsetof(RequestRecord, key) == offsetof(fuse_in_header, unique));
+
+// Stored before the reply to the open, and erased before that to the RELEASE.
+struct HandleRecord {
+  static constexpr size_t kCapacity = size_t{1} << 22;
+
+  fs::HandleId key = 0;
+  fs::InodeNumber inode = 0;
+  uint64_t serial_number = 0;
+  uint64_t open_unique = 0;       // The kernel lacks the handle while this request is unanswered.
+  fs::InodeNumber directory = 0;  // Set if the open has created the file in it.
+  ThreadId opener_id{};
+  ThreadId opener_process_id{};
+  bool is_directory = false;
+  bool is_readable = false;
+  bool is_writable = false;
+  bool is_direct = false;
+  bool is_program = false;
+  bool needs_flush = false;
+  bool has_volatile_state = false;  // A file lock, or the offsets of a 32-bit listing.
+};
+
+// A node of NodeIdTable.
+struct NodeRecord {
+  static constexpr size_t kCapacity = size_t{1} << 22;
+
+  uint64_t key = 0;  // The node id.
+  fs::InodeNumber inode = 0;
+  FuseNodeId parent{};
+  uint64_t lookup_count = 0;
+  uint32_t key_hash = 0;
+  int handle_count = 0;
+  bool is_moving = false;
+  bool is_retired = false;
+  bool was_retired_unused = false;
+};
+
+// A file of SharedMemoryFiles.
+struct SharedMemoryRecord {
+  static constexpr size_t kCapacity = size_t{1} << 20;
+
+  uint64_t key = 0;  // The node id.
+  uint64_t lock_offset = 0;
+  uint64_t lookup_count = 0;
+  bool has_ambiguous_name = false;
+  bool needs_handle_lock = false;
+};
+
+// Complements the latest use of a slot of the LockHolderStore.
+struct HolderRecord {
+  static constexpr size_t kCapacity = size_t{1} << 20;
+
+  uint64_t key = 0;  // The slot, plus 1.
+  fs::HandleId handle = 0;
+  uint64_t owner = 0;  // FileLock::owner.
+};
+
+struct CrashMemory {
+  bool IsUsable() const {
+    return is_complete && !requests.has_overflowed && !handles.has_overflowed &&
+           !nodes.has_overflowed && !shared_memory_files.has_overflowed && !holders.has_overflowed;
+  }
+
+  // False until the tables have the state of the node's previous process, and once the mount must
+  // end with this one.
+  std::atomic<bool> is_complete;
+  fs::HandleId last_handle;
+  SharedSlots<RequestRecord> requests;
+  SharedSlots<HandleRecord> handles;
+  SharedSlots<NodeRecord> nodes;
+  SharedSlots<SharedMemoryRecord> shared_memory_files;
+  SharedSlots<HolderRecord> holders;
+};
+
+// The writer of a CrashMemory. By default it has none, and stores nothing.
+struct CrashState {
+  static CrashState Create(const std::shared_ptr<CrashMemory>& memory) {
+    return {memory,
+            SharedTable(memory->requests),
+            SharedTable(memory->handles),
+            SharedTable(memory->nodes),
+            SharedTable(memory->shared_memory_files),
+            SharedTable(memory->holders)};
+  }
+
+  std::shared_ptr<CrashMemory> memory;
+  SharedTable<RequestRecord> requests;
+  SharedTable<HandleRecord> handles;
+  SharedTable<NodeRecord> nodes;
+  SharedTable<SharedMemoryRecord> shared_memory_files;
+  SharedTable<HolderRecord> holders;
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <future>
+
+#include "fuse_linux/connection/crash_state_file.h"
+#include "fuse_linux/connection/device.h"
+
+namespace wutong::fuse {
+
+// Runs in the watchdog of a node that has crashed, and keeps the connection for the node's next
+// process. Each method that returns a bool fails once the mount's timeout has passed, and the mount
+// must then end. See docs/restarts.md#crashes.
+class MountKeeper {
+ public:
+  struct Descriptors {
+    int node_device = -1;  // Only it can answer the requests that the node has read.
+    int notification_device = -1;
+    int node_pidfd = -1;
+    int listener = -1;  // See keeper_protocol.h.
+    SavedWatchdog watchdog;
+  };
+
+  // Call it after the node's event loop has stopped. Requires CrashMemory::IsUsable.
+  MountKeeper(const CrashMemory& memory, CrashSettings settings, pid_t node_pid,
+              Descriptors descriptors);
+
+  // Fails the requests that keep a thread of the node from exiting.
+  bool WaitForNodeExit();
+  // Waits up to 1 ms for a request, and takes all that are queued.
+  void ReadRequests();
+  // Drops each page of `nodes` that has data. The others stay locked until their READ is answered.
+  bool DropPages(std::vector<FuseNodeId> nodes);
+  // Succeeds once the next process has the connection.
+  bool WaitForSuccessor();
+  // Fails the held and the queued requests with ENOTCONN.
+  void FailRequests();
+
+ private:
+  struct HeldRequest {
+    DeviceMessage message;
+    uint32_t crash_count = 0;
+  };
+
+  void AddRecordedRequest(const RequestRecord& record);
+  // Answers or holds it.
+  void AddRequest(HeldRequest request);
+  // Returns 0 if `message` may wait for the next process.
+  int ChooseErrno(const DeviceMessage& message) const;
+  void AnswerRequest(const DeviceMessage& message, int posix_errno) const;
+  bool IsUnanswered(uint64_t unique) const;
+  bool HasNodeExited() const;
+  bool HasBlockedThread() const;
+  // Reads requests meanwhile. Returns false after `deadline`, or once the connection has ended.
+  bool WaitForInput(int fd, TimePoint deadline);
+  CrashedMount MakeCrashedMount() const;
+
+  const CrashMemory& memory_;
+  const CrashSettings settings_;
+  const pid_t node_pid_;
+  const Descriptors descriptors_;
+  const TimePoint deadline_;
+  Device device_;
+  bool has_node_exited_ = false;
+  bool are_pages_dropped_ = false;
+  std::set<fs::HandleId> writer_handles_;
+  std::set<uint64_t> unanswered_uniques_;  // Of the requests that the node has read.
+  std::vector<HeldRequest> requests_;      // In the order of their arrival.
+  size_t page_fill_count_ = 0;
+  std::vector<std::future<void>> drops_;  // Their destructors wait for the replies to the fills.
+  real_runtime::OwnedDescriptor client_;  // It waits for the end of this process.
+};
+
+}  // namespace wutong::fuse
