@@ -8,10 +8,11 @@ packages=(
   libcpp-httplib-dev libfmt-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev libjemalloc-dev
   librocksdb-dev libspdlog-dev libssl-dev libsystemd-dev libtomlplusplus-dev liburing-dev
   libseccomp-dev libxxhash-dev libzstd-dev lld-19 ninja-build nlohmann-json3-dev patchelf pkg-config
+  libclang-rt-19-dev llvm-19
 )
 if [[ ${1:-build} == test ]]; then
   packages+=(
-    clang-format-19 clang-tidy-22 flake8 libclang-rt-19-dev mypy python3-matplotlib
+    clang-format-19 clang-tidy-22 flake8 mypy python3-matplotlib
     python3-pytest python3-pytest-xdist python3-seccomp shellcheck
     acl blender ctdb dbench ffmpeg fio git libpython3.11-testsuite openimageio-tools rsync stress-ng
     chromium chromium-driver prometheus python3-selenium
