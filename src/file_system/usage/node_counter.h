@@ -9,8 +9,9 @@ namespace wutong::usage {
 // directories that it finds with an outdated tag retagged.
 class NodeCounter {
  public:
-  // A count sees a write once the store has checkpointed it, which takes up to this long.
-  static constexpr Duration kMaxWriteDelay = 6s;
+  // A count that starts this long after one that saw the last mark of a retagging covers all of it.
+  // The retagging ends within one interval, its writes are home 4 s later, and in the digests after 5 s more.
+  static constexpr Duration kRetaggingDelay = 14s;
 
   NodeCounter(cluster::Membership& membership, block::BlockClient& blocks,
               const block::BlockServer& server)

@@ -112,7 +112,7 @@ QuotaSums QuotaCollector::SumNestedQuotas() const {
     // The marks of a retagging move between groups, so one round can miss them all.
     sum.pending_directory_count =
         !quota.location || !quota.complete_time ||
-        *quota.complete_time < quota.pending_time + NodeCounter::kMaxWriteDelay;
+        *quota.complete_time < quota.pending_time + NodeCounter::kRetaggingDelay;
     sums[id] += sum;
     if (!quota.location) continue;
     for (const QuotaId enclosing : quota.location->enclosing_quotas) sums[enclosing] += sum;
