@@ -1,7 +1,5 @@
 #include "fs/session.h"
 
-#include "fs/quotas/retagging.h"
-
 namespace wutong::fs {
 
 Session::Session(cluster::Membership& membership, block::BlockClient& blocks,
@@ -16,9 +14,7 @@ Session::Session(cluster::Membership& membership, block::BlockClient& blocks,
       file_locks(file_locks),
       open_files(open_files),
       options(options),
-      local_server(local_server) {
-  ServeRetagging(*this);
-}
+      local_server(local_server) {}
 
 Timestamp Session::GetTimestamp() const {
   const Duration time = loop.GetWallTime();

@@ -7,6 +7,7 @@
 #include "fs/names/creation.h"
 #include "fs/names/directory_times.h"
 #include "fs/pending_work.h"
+#include "fs/quotas/retagging.h"
 #include "fs/snapshots/snapshot_service.h"
 
 namespace wutong::fs {
@@ -50,6 +51,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   ServeDirectoryTimes(*session_);
   ServeInodeRefreshes(*session_);
   ServePendingWork(membership, log);
+  ServeRetagging(*session_);
   ServeSnapshots(*session_);
   membership.GetScope().Spawn(reclaimer_->Run());
   membership.GetScope().Spawn(ReleaseIdleLocks());

@@ -10,7 +10,8 @@ namespace wutong::usage {
 class NodeCounter {
  public:
   // A count that starts this long after one that saw the last mark of a retagging covers all of it.
-  // The retagging ends within one interval, its writes are home 4 s later, and in the digests after 5 s more.
+  // The retagging ends within one interval, its writes are home 4 s later, and in the digests after
+  // 5 s more.
   static constexpr Duration kRetaggingDelay = 14s;
 
   NodeCounter(cluster::Membership& membership, block::BlockClient& blocks,

@@ -26,13 +26,14 @@ Result<monitor::Json> CallNode(const host::Path& runtime_directory, std::string_
     return host::MakeSystemError("reach the node process at", runtime_directory / kAdminSocketFile);
   }
   std::string text;
-  std::array<char, 16384> chunk;
+  std::array<char, 65536> chunk;
   while (true) {
     // With SO_RCVTIMEO, even a SIGSTOP and a SIGCONT make recv fail with EINTR.
     const ssize_t size = TEMP_FAILURE_RETRY(recv(connection.Get(), chunk.data(), chunk.size(), 0));
     if (size <= 0) break;
     text.append(chunk.data(), size);
   }
+  if (text.starts_with('\0')) return monitor::Json::binary({text.begin() + 1, text.end()});
   monitor::Json response = monitor::Json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (!response.is_object()) {
     return MakeError(ErrorCode::kTimeout,

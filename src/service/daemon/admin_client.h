@@ -23,7 +23,8 @@ inline constexpr const char* kAdminSocketFile = "admin.sock";
 // The time that the command "synchronize" gives a node to save its open files.
 inline constexpr Duration kFinalFlushTimeout = 3s;
 
-// Sends {"command": command} with the fields of `arguments`. Returns the node's result or error.
+// Sends {"command": command} with the fields of `arguments`. Returns the node's result or error. A
+// binary result can be truncated if the node exits.
 Result<monitor::Json> CallNode(const host::Path& runtime_directory, std::string_view command,
                                monitor::Json arguments = monitor::Json::object(),
                                Duration timeout = 15s);

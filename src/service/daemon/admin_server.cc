@@ -49,6 +49,17 @@ std::vector<gid_t> GetPeerGroups(int descriptor, gid_t primary_gid) {
   return gids;
 }
 
+// Base64 and JSON would limit a binary result to about 50 MB/s. It follows a null byte instead.
+std::string FormatResponse(Result<monitor::Json> result) {
+  if (!result) {
+    return monitor::FormatJson(
+        {{"error", DescribeError(result.error())}, {"code", result.error().code}});
+  }
+  if (!result->is_binary()) return monitor::FormatJson({{"result", *std::move(result)}});
+  const std::vector<uint8_t>& bytes = result->get_binary();
+  return std::string(1, '\0').append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+}
+
 // Counts the connection until its client has closed it, or this task is cancelled. The socket is
 // always readable after the request, so the event loop cannot report the close.
 Task<> CountConnection(int descriptor, int& connection_count) {
@@ -115,11 +126,8 @@ Task<> AdminServer::ServeConnection(real_runtime::OwnedDescriptor connection, ui
     } else {
       result = std::unexpected(request->error());
     }
-    const monitor::Json response = result ? monitor::Json{{"result", *std::move(result)}}
-                                          : monitor::Json{{"error", DescribeError(result.error())},
-                                                          {"code", result.error().code}};
     co_await RunWithTimeout(
-        real_runtime::SendAllBytes(watcher, connection.Get(), monitor::FormatJson(response)),
+        real_runtime::SendAllBytes(watcher, connection.Get(), FormatResponse(std::move(result))),
         kTransferTimeout);
   }
 }

@@ -52,6 +52,15 @@ TEST_F(AdminServerTest, ReturnsErrorCodeOfHandler) {
   EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument);
 }
 
+Task<Result<monitor::Json>> ReturnBytes(monitor::Json /*request*/) {
+  co_return monitor::Json::binary({0, '{', 0xff});
+}
+
+TEST_F(AdminServerTest, PassesBinaryResult) {
+  EXPECT_EQ(CallHandler(ReturnBytes, monitor::Json::object()).value(),
+            monitor::Json::binary({0, '{', 0xff}));
+}
+
 Task<Result<monitor::Json>> SignalThread(pthread_t thread, monitor::Json /*request*/) {
   for (int i = 0; i < 20; ++i) {
     pthread_kill(thread, SIGUSR1);

@@ -40,8 +40,10 @@ Task<Result<monitor::Json>> ServeRepairs(node::Node& node, monitor::Json request
 
 Task<Result<monitor::Json>> ServeSnapshotRequest(node::Node& node, monitor::Json request) {
   Buffer encoded = CO_TRY(DecodeFromJson<Buffer>(request));
-  co_return EncodeAsJson(
-      CO_TRY(co_await node.GetFileSystem().CallSnapshotService(std::move(encoded))));
+  const Buffer response =
+      CO_TRY(co_await node.GetFileSystem().CallSnapshotService(std::move(encoded)));
+  const auto* bytes = reinterpret_cast<const uint8_t*>(response.data());
+  co_return monitor::Json::binary({bytes, bytes + response.size()});
 }
 
 Task<Result<monitor::Json>> ListInterrupted(bool removes_records, node::Node& node,

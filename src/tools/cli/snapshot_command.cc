@@ -41,8 +41,14 @@ Result<fs::SnapshotClient> ConnectClient(const SnapshotArguments& arguments) {
   return fs::SnapshotClient([runtime_directory](Buffer request) {
     return RunBlocking(
         [runtime_directory, message = daemon::EncodeAsJson(request)]() -> Result<Buffer> {
-          return daemon::DecodeFromJson<Buffer>(
-              TRY(daemon::CallNode(runtime_directory, "snapshot", message, kCallTimeout)));
+          const monitor::Json response =
+              TRY(daemon::CallNode(runtime_directory, "snapshot", message, kCallTimeout));
+          if (!response.is_binary()) {
+            return MakeError(ErrorCode::kConflict, "the node runs another version of wutong");
+          }
+          // The encoding shows whether the node has exited before its end.
+          const std::vector<uint8_t>& bytes = response.get_binary();
+          return Buffer::CopyFrom({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
         });
   });
 }

@@ -25,7 +25,7 @@ std::string NegotiateFeatures(const fuse_init_in& offer) {
                               FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS;
   return CopyBytes(fuse_init_out{.major = FUSE_KERNEL_VERSION,
                                  .minor = FUSE_KERNEL_MINOR_VERSION,
-                                 .max_readahead = offer.max_readahead,
+                                 .max_readahead = UINT32_MAX,  // Keeps that of MountSnapshots.
                                  .flags = offer.flags & kFlags,
                                  .max_write = Buffer::kPageSize,
                                  .time_gran = 1,

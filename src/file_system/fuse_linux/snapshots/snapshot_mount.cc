@@ -4,13 +4,19 @@
 #include <fuse3/fuse.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "fuse_linux/connection/device.h"
+#include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/snapshots/snapshot_handlers.h"
 #include "real_runtime/descriptor_watcher.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
 namespace {
+
+// The node fetches nothing ahead for this mount, so the kernel's requests must overlap.
+constexpr size_t kReadAheadSize = 2 * kMiB;
 
 Task<> AnswerRequest(SnapshotHandlers& handlers, int device, DeviceMessage message) {
   const uint64_t unique = message.header.unique;
@@ -27,14 +33,21 @@ Task<> AnswerRequest(SnapshotHandlers& handlers, int device, DeviceMessage messa
 }  // namespace
 
 Result<real_runtime::OwnedDescriptor> MountSnapshots(const std::filesystem::path& mount_point) {
+  const std::filesystem::path path = ResolveMountPoint(mount_point);
   // An old set-user-ID program may have been replaced for a reason.
   real_runtime::OwnedDescriptor device(
       fuse_open_channel(mount_point.c_str(),
                         "ro,nosuid,nodev,default_permissions,allow_other,fsname=wutong-snapshots,"
                         "subtype=wutong-snapshots"));
-  if (device) return device;
-  return MakeError(ErrorCode::kIo, "cannot mount {:?}; libfuse wrote the cause to standard error",
-                   mount_point.native());
+  if (!device) {
+    return MakeError(ErrorCode::kIo, "cannot mount {:?}; libfuse wrote the cause to standard error",
+                     mount_point.native());
+  }
+  if (const std::vector<HostMount> stack = ReadMountStacks()[path]; !stack.empty()) {
+    std::ofstream("/sys/class/bdi/" + stack.back().device + "/read_ahead_kb")
+        << kReadAheadSize / kKiB;
+  }
+  return device;
 }
 
 Task<> ServeSnapshotMount(real_runtime::RealEventLoop& loop, int device,
