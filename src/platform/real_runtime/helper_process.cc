@@ -17,7 +17,11 @@ namespace wutong::real_runtime {
 namespace {
 
 // The sanitizers take each clone(2) for a fork.
-constexpr bool kHasSanitizer = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+constexpr bool kHasSanitizer = true;
+#else
+constexpr bool kHasSanitizer = false;
+#endif
 constexpr size_t kStackSize = size_t{256} * 1024;
 
 std::atomic<pid_t> parent_id;
