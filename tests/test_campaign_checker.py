@@ -236,6 +236,12 @@ def test_fence_must_keep_writes_of_process_without_lock(error, measurement, expe
     assert list_kinds(operations, [Fault("pause", [0], 1, 8)]) == expected_kinds
 
 
+@pytest.mark.parametrize("node, expected_kinds", [(0, set()), (1, {"bystander", "error"})])
+def test_crash_fails_writes_of_its_own_node_only(node, expected_kinds):
+    operations = [make_operation(0, 0, 9, "unlocked_write", error="EIO", size=100)]
+    assert list_kinds(operations, [Fault("kill", [node], 1, 8)]) == expected_kinds
+
+
 def test_stall_excludes_faulty_node():
     stall = make_operation(1, 3, 7, "mkdir")
     assert find_longest_stall([*REPLACE, stall], NODE_0_FAULT) is stall

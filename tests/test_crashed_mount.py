@@ -169,13 +169,19 @@ def test_bind_mounts_and_nested_mounts_continue(cluster, tmp_path):
     assert (cluster.mounts[0] / "frame").exists()
 
 
+@requires_root
 def test_calls_fail_if_node_stays_down(create_cluster):
     cluster = create_cluster(settings={"crash_timeout_seconds": 1})
+    path = cluster.mounts[2] / "scratch"
+    path.mkdir()
+    run_command("mount", "-t", "tmpfs", "none", path)
     cluster.kill_nodes(2)
     assert get_errno(os.mkdir, cluster.mounts[2] / "shot") in (errno.ENOTCONN, errno.ECONNABORTED)
     assert not cluster.is_node_running(2)
     cluster.start_node(2)
-    assert os.listdir(cluster.mounts[2]) == []
+    wait_until(lambda: cluster.is_node_ready(2))
+    assert os.listdir(cluster.mounts[2]) == ["scratch"]
+    assert get_errno((path / "frame").touch) == errno.ENOTCONN
 
 
 @pytest.mark.parametrize("cause", ["stop", "umount", "setting"])

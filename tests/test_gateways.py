@@ -138,6 +138,7 @@ def verify_writer_continues_after_restart(cluster, gateway, *arguments):
     path = cluster.mounts[1] / "frame"
     path.touch()
     path.chmod(0o666)
+    path.parent.chmod(0o777)  # With NFS 4, libnfs also demands that access to the directory.
     with subprocess.Popen(gateway.make_command("/usr/bin/python3", "-c", *arguments),
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
         assert client.stdout.readline() == b"written\n"

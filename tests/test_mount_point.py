@@ -46,7 +46,8 @@ def test_every_publish_across_restarts_reaches_cluster(cluster, stop_method):
 
 
 @requires_root
-def test_start_removes_stacked_dead_mounts(cluster):
+def test_start_removes_stacked_dead_mounts(create_cluster):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 0})
     mount = cluster.mounts[1]
     cluster.kill_nodes(1)
     for _ in range(3):  # As each start did before Linux 6.5.

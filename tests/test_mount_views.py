@@ -21,6 +21,12 @@ KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 @pytest.fixture
+def cluster(create_cluster):
+    """Each crash ends the mount, as if the node stayed down for longer than the default."""
+    return create_cluster(settings={"crash_timeout_seconds": 0})
+
+
+@pytest.fixture
 def propagating_cluster(cluster):
     """Node 2's mounts and unmounts propagate to other namespaces, as they do under systemd."""
     mount = cluster.mounts[2]
@@ -160,8 +166,6 @@ def test_nested_mount_of_host_fails_after_crash_has_detached_it(cluster, tmp_pat
     for file_path in (path, tmp_path / "local"):
         file_path.touch()
     run_command("mount", "--bind", tmp_path / "local", path)
-    if kills_watchdog:
-        wait_until((cluster.get_node_directory(2) / "nested-mounts.own").exists)
     fail_lookup_by_crash(cluster, "asset", kills_watchdog)
     cluster.start_node(2)
     wait_until(lambda: cluster.is_node_ready(2))

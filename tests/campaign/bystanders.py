@@ -13,7 +13,8 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 
-from .history import DISCONNECTION_ERRORS, Operation, Recorder, Violation
+from . import faults as injectors
+from .history import DISCONNECTION_ERRORS, Fault, Operation, Recorder, Violation
 from .mappings import copy_memory, map_file
 from .slow_writers import generate_prefix, measure_file
 from .workload import UNRECORDED_DIRECTORY
@@ -164,11 +165,22 @@ def read_bystander_files(recorder: Recorder) -> None:
         recorder.run_operation("bystander_read", path, lambda: measure_file(path))
 
 
-def check_bystanders(operations: list[Operation]) -> Iterator[Violation]:
+def has_crashed_during(write: Operation, faults: list[Fault]) -> bool:
+    """The mount can survive a crash, and its writable descriptors then fail with EIO."""
+    crashes = (injectors.kill_nodes, injectors.erase_disk, injectors.roll_back_disk,
+               injectors.crash_repeatedly, injectors.reimage_nodes)
+    kinds = {kind for kind, (inject, _) in injectors.FAULT_KINDS.items() if inject in crashes}
+    return any(fault.kind in kinds and write.node in fault.nodes
+               and write.start <= fault.end and fault.start <= write.end for fault in faults)
+
+
+def check_bystanders(operations: list[Operation], faults: list[Fault]) -> Iterator[Violation]:
     """Only the exit of its node may fail an `unlocked_write`. Otherwise its file is complete."""
     reads = {item.path: item for item in operations if item.name == "bystander_read"}
     for write in operations:
         if write.name != "unlocked_write" or write.error in DISCONNECTION_ERRORS:
+            continue
+        if write.error == "EIO" and has_crashed_during(write, faults):
             continue
         size = write.arguments["size"]
         if write.error is not None:

@@ -309,5 +309,5 @@ def find_violations(operations: list[Operation], faults: list[Fault],
     return [*violations, *check_reads(registers), *check_listings(operations, registers),
             *check_exclusion(operations), *check_appends(operations),
             *check_locks(operations, clock_tolerance), *check_open_files(operations),
-            *check_zeros(operations), *check_bystanders(operations),
+            *check_zeros(operations), *check_bystanders(operations, faults),
             *check_coverage(operations, registers)]

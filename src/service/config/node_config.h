@@ -59,7 +59,7 @@ struct NodeConfig {
   std::string web_domain;
 
   uint32_t stop_timeout_seconds = 30;
-  uint32_t crash_timeout_seconds = 0;
+  uint32_t crash_timeout_seconds = 5;
   std::string log_level = "info";
 
   friend bool operator==(const NodeConfig&, const NodeConfig&) = default;

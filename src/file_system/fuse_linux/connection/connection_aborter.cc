@@ -14,9 +14,10 @@ namespace {
 
 using real_runtime::OwnedDescriptor;
 
-// Descriptor 3 is the pipe, 4 the "abort" file, 5 the device and 6 the last reply.
+// Descriptor 3 is the pipe, 4 the "abort" file, 5 the device, 6 the last reply, and 7 the copy of
+// the mount table.
 constexpr char kAbortScript[] =
-    "read -r line <&3 || head -c 16 <&6 >&5; exec 5>&-; "
+    "read -r line <&3 || { head -c 16 <&6 >&5; cat /proc/self/mountinfo >&7; }; exec 5>&- 7>&-; "
     "while read -r line <&3; do :; done; echo 1 >&4";
 static_assert(sizeof(fuse_out_header) == 16);
 // Runs the script "$0" as an orphan. No waiting shell may keep the device open. systemd sets
@@ -43,7 +44,7 @@ Result<OwnedDescriptor> OpenAbortFile(const std::string& mount_device) {
 }  // namespace
 
 Result<OwnedDescriptor> StartConnectionAborter(const std::string& mount_device, int device_fd,
-                                               int last_reply_fd) {
+                                               int last_reply_fd, int mount_table_fd) {
   const OwnedDescriptor abort_file = TRY(OpenAbortFile(mount_device));
   std::array<int, 2> pipe_fds{};
   if (pipe2(pipe_fds.data(), O_CLOEXEC) != 0) {
@@ -51,10 +52,11 @@ Result<OwnedDescriptor> StartConnectionAborter(const std::string& mount_device, 
   }
   const OwnedDescriptor read_end(pipe_fds[0]);
   OwnedDescriptor write_end(pipe_fds[1]);
-  const pid_t launcher = TRY(host::StartChildProcess(
-      {.arguments = {"/bin/sh", "-c", kLaunchScript, kAbortScript},
-       .log_path = "/dev/null",
-       .descriptors = {read_end.Get(), abort_file.Get(), device_fd, last_reply_fd}}));
+  const pid_t launcher =
+      TRY(host::StartChildProcess({.arguments = {"/bin/sh", "-c", kLaunchScript, kAbortScript},
+                                   .log_path = "/dev/null",
+                                   .descriptors = {read_end.Get(), abort_file.Get(), device_fd,
+                                                   last_reply_fd, mount_table_fd}}));
   TEMP_FAILURE_RETRY(waitpid(launcher, nullptr, 0));
   return write_end;
 }

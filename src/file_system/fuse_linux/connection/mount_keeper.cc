@@ -11,6 +11,7 @@
 #include "fuse_linux/connection/page_dropper.h"
 #include "fuse_linux/procfs/proc_parsers.h"
 #include "fuse_linux/procfs/proc_reader.h"
+#include "fuse_linux/procfs/process_files.h"
 
 namespace wutong::fuse {
 namespace {
@@ -20,6 +21,8 @@ using Clock = std::chrono::steady_clock;
 // From the connection of a starting node until it takes the mount.
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kBlockedThreadInterval = 10ms;
+// A scan of /proc can wait for a process that waits for the mount.
+constexpr Duration kMountScanTimeout = 1s;
 // The request itself may cause the crashes.
 constexpr uint32_t kMaxCrashCount = 2;
 
@@ -113,7 +116,7 @@ void MountKeeper::AddRequest(HeldRequest request) {
   } else if (message.header.opcode == FUSE_FLUSH) {
     // A child closes the descriptors that it has inherited, and may be about to start the node.
     const uint64_t handle = message.GetArguments().ReadStruct<fuse_flush_in>().fh;
-    AnswerRequest(message, writer_handles_.contains(handle) ? EIO : 0);
+    AnswerRequest(message, writer_handles_.contains(handle) ? ENOTCONN : 0);
   } else if (const int posix_errno = ChooseErrno(message)) {
     AnswerRequest(message, posix_errno);
   } else {
@@ -125,14 +128,15 @@ void MountKeeper::AddRequest(HeldRequest request) {
 int MountKeeper::ChooseErrno(const DeviceMessage& message) const {
   const fuse_in_header& header = message.header;
   if (!NeedsReply(header.opcode) || IsRelease(header.opcode)) return 0;
-  if (header.opcode == FUSE_WRITE || header.nodeid >= kFirstSentinelNode) return EIO;
+  if (header.nodeid >= kFirstSentinelNode) return EIO;  // A later syncfs(2) reports it.
+  if (header.opcode == FUSE_WRITE) return ENOTCONN;
   if (!has_node_exited_ && tgkill(node_pid_, static_cast<pid_t>(header.pid), 0) == 0) {
     return ENOTCONN;
   }
   // A truncation blocks the write-back that a drop of pages waits for.
   if (header.opcode == FUSE_SETATTR && !are_pages_dropped_) {
     const uint32_t flags = message.GetArguments().ReadStruct<fuse_setattr_in>().valid;
-    if ((flags & FATTR_SIZE) != 0) return (flags & FATTR_FH) != 0 ? EIO : ENOTCONN;
+    if ((flags & FATTR_SIZE) != 0) return ENOTCONN;
   }
   return 0;
 }
@@ -181,7 +185,11 @@ bool MountKeeper::WaitForNodeExit() {
   const auto fail_request = [this](const HeldRequest& request) {
     const uint32_t opcode = request.message.header.opcode;
     if (!NeedsReply(opcode) || IsRelease(opcode)) return false;
-    AnswerRequest(request.message, ECONNABORTED);
+    if (opcode != FUSE_LOOKUP || mount_names_.wait_for(0s) != std::future_status::ready) {
+      AnswerRequest(request.message, ECONNABORTED);
+    } else {
+      device_.FailRequest(request.message, mount_names_.get());
+    }
     return true;
   };
   // The kernel repeats a read-ahead that has failed, so the first round may be invisible.
@@ -189,13 +197,23 @@ bool MountKeeper::WaitForNodeExit() {
     return FindLockedPages(request.message) && fail_request(request);
   };
   TimePoint check_time = Clock::now() + kBlockedThreadInterval;
+  TimePoint scan_deadline;
   for (int blocked_count = 0; !HasNodeExited(); ReadRequests()) {
     if (Clock::now() >= deadline_) return false;
     if (Clock::now() < check_time) continue;
     check_time = Clock::now() + kBlockedThreadInterval;
     blocked_count = HasBlockedThread() ? blocked_count + 1 : 0;
-    if (blocked_count > 1) std::erase_if(requests_, fail_page_fill);
-    if (blocked_count > 3) std::erase_if(requests_, fail_request);
+    if (blocked_count < 2) continue;
+    std::erase_if(requests_, fail_page_fill);
+    if (!mount_names_.valid()) {
+      mount_names_ =
+          std::async(std::launch::async, ListMountPathNames, settings_.crashed.mount.device_number);
+      scan_deadline = Clock::now() + kMountScanTimeout;
+    }
+    if (blocked_count > 3 &&
+        (mount_names_.wait_for(0s) == std::future_status::ready || Clock::now() >= scan_deadline)) {
+      std::erase_if(requests_, fail_request);
+    }
   }
   has_node_exited_ = true;
   // Another thread of the node may have been writing a reply.

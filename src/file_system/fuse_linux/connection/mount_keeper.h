@@ -66,6 +66,7 @@ class MountKeeper {
   std::set<uint64_t> unanswered_uniques_;  // Of the requests that the node has read.
   std::vector<HeldRequest> requests_;      // In the order of their arrival.
   size_t page_fill_count_ = 0;
+  std::shared_future<std::set<std::string>> mount_names_;  // See Device::FailRequest.
   std::vector<std::future<void>> drops_;  // Their destructors wait for the replies to the fills.
   real_runtime::OwnedDescriptor client_;  // It waits for the end of this process.
 };

@@ -48,8 +48,6 @@ constexpr int kNodeExitSignal = SIGUSR1;
 // A node has one connected mount at a time.
 std::atomic<const Watchdog*> current_watchdog = nullptr;
 int process_exit_socket = -1;
-// In the watchdog process.
-std::atomic<bool> has_node_exited = false;
 
 // Only the node arms the timer, and it then ends its grants itself.
 bool IsTimerArmed() {
@@ -144,7 +142,6 @@ struct NodeExitHandler {
   // request the node has not read. It would keep the connection open and the process unreaped, so
   // that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
   [[noreturn]] void HandleNodeExit() {
-    has_node_exited = true;
     Device device(device_fd);
     if (crash_state && crash_state->memory->IsUsable() && KeepMount(device)) _exit(0);
     FailHeldWriteBack(ENOTCONN);
@@ -199,7 +196,6 @@ Result<> RunWatchdog() {
   const auto dropper = std::make_shared<PageDropper>(device.Get());
   TRY(StartNodeExitHandler(
       std::make_shared<NodeExitHandler>(device.Get(), table, open_files, dropper)));
-  std::thread([record = ReadExitState().record] { record.TrackOwnView(has_node_exited); }).detach();
   std::thread([open_files, dropper] {
     for (uint64_t count = 0; read(kLeaseTimerDescriptor, &count, sizeof(count)) > 0;) {
       if (IsRuleEnabled("watchdog")) dropper->StartDrops(open_files->ListGrants());
@@ -231,13 +227,8 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::stri
   if (predecessor != nullptr) {
     watchdog->aborter_pipe_ = real_runtime::OwnedDescriptor(predecessor->aborter_pipe_fd);
     watchdog->predecessor_pid_ = predecessor->pid;
-  } else if (Result<real_runtime::OwnedDescriptor> pipe =
-                 StartConnectionAborter(mount_device, device_fd, watchdog->exit_state_.Get())) {
-    watchdog->aborter_pipe_ = *std::move(pipe);
   } else {
-    Log(LogLevel::kWarning,
-        "the mount can hang if the node and its watchdog are killed together: {}",
-        pipe.error().message);
+    watchdog->new_mount_device_ = mount_device;
   }
   current_watchdog = watchdog.get();
   for (const int signal_number : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGTRAP}) {
@@ -304,11 +295,23 @@ void Watchdog::SetCrashState(CrashStateFile file, real_runtime::OwnedDescriptor 
   listener_ = std::move(listener);
 }
 
+Result<> Watchdog::StartAborter(const NestedMountRecord& record) {
+  const real_runtime::OwnedDescriptor mount_table = TRY(record.CreateMountTableCopy());
+  aborter_pipe_ = TRY(
+      StartConnectionAborter(*new_mount_device_, device_fd_, exit_state_.Get(), mount_table.Get()));
+  return {};
+}
+
 Result<> Watchdog::LaunchProcess(const NestedMountRecord& record) {
   const std::string paths = record.mount_point.native() + '\0' + record.record_path.native() + '\0';
   CHECK(pwrite(exit_state_.Get(), paths.data(), paths.size(), sizeof(fuse_out_header)) ==
         std::ssize(paths));
   record_lock_ = TRY(record.MarkUnknown());
+  if (const Result<> result = new_mount_device_ ? StartAborter(record) : Result<>(); !result) {
+    Log(LogLevel::kWarning,
+        "the mount can hang if the node and its watchdog are killed together: {}",
+        result.error().message);
+  }
   TRY(StartProcess());
   if (predecessor_pid_ != 0) {
     kill(predecessor_pid_, SIGKILL);

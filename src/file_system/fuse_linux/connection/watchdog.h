@@ -30,7 +30,7 @@ class Watchdog {
  public:
   // The argument of ConfirmInvalidation, for all watchdogs of this process. Set it before Start.
   static void SetExitSocket(int exit_socket);
-  // Creates the timers and tables. Without a `predecessor`, calls StartConnectionAborter for
+  // Creates the timers and tables. Without a `predecessor`, LaunchProcess starts an aborter for
   // `mount_device`. With one, takes its descriptors, and LaunchProcess ends its process.
   static Result<std::unique_ptr<Watchdog>> Start(int device_fd, const std::string& mount_device,
                                                  const SavedWatchdog* predecessor);
@@ -60,11 +60,13 @@ class Watchdog {
 
  private:
   static void HandleFatalSignal(int signal_number);
+  Result<> StartAborter(const NestedMountRecord& record);
   Result<> StartProcess();
   bool IsProcessRunning() const;
   void RestartExitedProcess();
 
   int device_fd_;
+  std::optional<std::string> new_mount_device_;  // Set without a predecessor.
   std::unique_ptr<GrantTable> table_;
   real_runtime::OwnedDescriptor timer_;
   std::unique_ptr<GrantTable> open_files_;

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/file.h>
 
 #include <thread>
@@ -22,10 +21,14 @@ using real_runtime::OwnedDescriptor;
 
 constexpr char kOwnViewKey[] = "own";
 
-// Bounds the cost of TrackOwnView on a host whose other mounts change often.
-constexpr std::chrono::milliseconds kMinTrackingInterval{1000};
+// The name that ReadMountStacks expects in a directory.
+Path GetMountTablePath(const Path& record_path) { return record_path.parent_path() / "mountinfo"; }
 
-Path GetOwnViewPath(Path record_path) { return record_path += ".own"; }
+Result<OwnedDescriptor> CreateLockedFile(const Path& path) {
+  OwnedDescriptor file(open(path.c_str(), O_CREAT | O_TRUNC | O_WRONLY | O_CLOEXEC, 0600));
+  if (file && flock(file.Get(), LOCK_SH) == 0) return file;
+  return host::MakeSystemError("create", path);
+}
 
 std::string EncodeView(const std::string& key, const MountView& view) {
   std::string record;
@@ -119,17 +122,21 @@ void IsolateLockedViews(const Path& mount_point) {
 // The file is empty while the mounts are unknown, and absent if there were none. Otherwise it has
 // the key of a view and the path of a nested mount in turn, each followed by a NUL byte.
 Result<OwnedDescriptor> NestedMountRecord::MarkUnknown() const {
-  OwnedDescriptor file(open(record_path.c_str(), O_CREAT | O_TRUNC | O_WRONLY | O_CLOEXEC, 0600));
-  if (file && flock(file.Get(), LOCK_SH) == 0) return file;
-  return host::MakeSystemError("create", record_path);
+  return CreateLockedFile(record_path);
+}
+
+Result<OwnedDescriptor> NestedMountRecord::CreateMountTableCopy() const {
+  return CreateLockedFile(GetMountTablePath(record_path));
 }
 
 void NestedMountRecord::WaitForSave() const {
-  const OwnedDescriptor file(open(record_path.c_str(), O_RDONLY | O_CLOEXEC));
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
-  while (file && flock(file.Get(), LOCK_EX | LOCK_NB) != 0 &&
-         std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  for (const Path& path : {record_path, GetMountTablePath(record_path)}) {
+    const OwnedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    while (file && flock(file.Get(), LOCK_EX | LOCK_NB) != 0 &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    }
   }
 }
 
@@ -141,24 +148,13 @@ void NestedMountRecord::Save(const std::atomic<bool>& is_late) const {
   if (!is_late) StoreRecord(record_path, record);
 }
 
-void NestedMountRecord::TrackOwnView(const std::atomic<bool>& is_stopped) const {
-  const OwnedDescriptor table(open(GetOwnProcessPath("mountinfo").c_str(), O_RDONLY | O_CLOEXEC));
-  pollfd change{.fd = table.Get(), .events = POLLPRI};
-  for (std::optional<std::string> stored;; poll(&change, 1, /*timeout=*/-1)) {
-    const std::string record =
-        EncodeView(kOwnViewKey, GetMountView(ReadMountStacks(), mount_point));
-    if (is_stopped) return;
-    if (std::exchange(stored, record) != record) StoreRecord(GetOwnViewPath(record_path), record);
-    std::this_thread::sleep_for(kMinTrackingInterval);
-  }
-}
-
 std::vector<Path> NestedMountRecord::DisableIncompleteViews() const {
   if (!host::IsPathPresent(record_path)) return {};
   const std::string record = host::ReadWholeFile(record_path).value_or("");
+  const MountView copied_view =
+      GetMountView(ReadMountStacks(record_path.parent_path()), mount_point);
   const std::vector<std::string> fields = absl::StrSplit(
-      record.empty() ? host::ReadWholeFile(GetOwnViewPath(record_path)).value_or("") : record, '\0',
-      absl::SkipEmpty());
+      record.empty() ? EncodeView(kOwnViewKey, copied_view) : record, '\0', absl::SkipEmpty());
   std::map<std::string, std::set<Path>> paths;
   for (size_t index = 0; index + 1 < fields.size(); index += 2) {
     paths[fields[index]].insert(fields[index + 1]);

@@ -21,14 +21,14 @@ struct NestedMountRecord {
   // Call this before the mount answers. Until Save, any view counts as having had nested mounts.
   // Returns a lock for the process that will call Save.
   Result<real_runtime::OwnedDescriptor> MarkUnknown() const;
-  // Waits up to 3 s for that lock. Call this before aborting or replacing the previous mount.
+  // Waits up to 3 s for both locks. Call this before aborting or replacing the previous mount.
   void WaitForSave() const;
   // Call this on a thread that may use MountNamespace::Enter. Set `is_late` before any lookup
   // fails; a scan that has not ended by then is discarded.
   void Save(const std::atomic<bool>& is_late) const;
-  // Keeps a second file with the nested mounts of the node's own view, for the case that no process
-  // survives to call Save. Blocks, and returns at the first change of a mount after `is_stopped`.
-  void TrackOwnView(const std::atomic<bool>& is_stopped) const;
+  // Returns a locked, empty file for a copy of "mountinfo", for the case that no process survives
+  // to call Save. That gives the nested mounts of the node's own view.
+  Result<real_runtime::OwnedDescriptor> CreateMountTableCopy() const;
   // Makes every call fail in the other views that have lost a nested mount. Returns the paths that
   // the node's own view has lost, relative to the mount point.
   std::vector<std::filesystem::path> DisableIncompleteViews() const;
