@@ -86,6 +86,7 @@ class GroupCopier {
         resources_(resources),
         context_(context),
         source_(GetSourceNode(server, context)),
+        listing_throttle_(SelectListingThrottle(server, context)),
         policy_(policy),
         progress_(progress) {
     if (is_urgent ||
@@ -238,7 +239,8 @@ class GroupCopier {
     const auto [source_digests, source_damage] =
         CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
     CO_TRY(co_await RecordSourceDamage(source_damage));
-    const auto local_digests = CO_TRY(co_await ListChildDigests(server_.store, parents));
+    const auto local_digests =
+        CO_TRY(co_await ListChildDigests(server_.store, parents, listing_throttle_));
     if (parents.front() == GetGroupRange(context_.group) && local_digests.empty()) {
       progress_.remaining_bytes = expected_bytes_;
     }
@@ -297,7 +299,8 @@ class GroupCopier {
                           context_.group, source_, policy_.floor, source.floor);
     }
     CO_TRY(co_await RecordSourceDamage(source.damaged_ranges));
-    RangeListing local = CO_TRY(co_await ListRanges(server_.store, page_ranges, first_version));
+    RangeListing local =
+        CO_TRY(co_await ListRanges(server_.store, page_ranges, first_version, listing_throttle_));
 
     BlockNumber last = page_ranges.back().GetEnd() - 1;
     for (const RangeListing* listing : {&source, &local}) {
@@ -555,6 +558,7 @@ class GroupCopier {
   SyncResources& resources_;
   SyncContext context_;
   NodeId source_;
+  BackgroundThrottle* listing_throttle_;
   SyncPolicy policy_;
   SyncProgress& progress_;
   std::optional<UrgentSyncGuard> urgent_guard_;

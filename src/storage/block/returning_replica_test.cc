@@ -1,7 +1,7 @@
 // A disk with a large index returns after some or all of its blocks have changed. The blocks are
 // tiny, so this measures the index and the listings, and not the transfer of file data.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "block_testing/block_scenario.h"
 
@@ -53,17 +53,24 @@ class ReturningReplica {
 
     sim_runtime::Simulator& simulator = cluster_.GetSimulator();
     const Duration start_time = simulator.GetTime();
+    const size_t first_heap_bytes = mallinfo2().uordblks;
+    size_t max_heap_bytes = first_heap_bytes;
     cluster_.Start(0);
-    CHECK(cluster_.WaitUntil([this] { return cluster_.IsReady(0) && cluster_.IsHealthy(); }, 10h));
+    while (!cluster_.IsReady(0) || !cluster_.IsHealthy()) {
+      CHECK(simulator.GetTime() < start_time + 10h);
+      simulator.RunFor(50ms);
+      max_heap_bytes = std::max(max_heap_bytes, mallinfo2().uordblks);
+    }
     measurement.listed_count = cluster_.GetMetric(0, "resync_listed_entries_total");
     measurement.copied_count = cluster_.GetMetric(0, "resync_copied_bytes_total") / kBlockSize;
     measurement.source_p99_ratio = 1.0 * TakeP99(source_latencies_) / source_p99;
     fmt::print(
         "blocks={} stale={} listed={} copied={} seconds={:.1f} source_p99_ratio={:.2f} "
-        "client_p99_ratio={:.2f}\n",
+        "client_p99_ratio={:.2f} heap_growth_mib={}\n",
         group_block_count_ * partners_.size(), measurement.stale_count, measurement.listed_count,
         measurement.copied_count, (simulator.GetTime() - start_time) / 1.0s,
-        measurement.source_p99_ratio, 1.0 * TakeP99(client_latencies_) / client_p99);
+        measurement.source_p99_ratio, 1.0 * TakeP99(client_latencies_) / client_p99,
+        (max_heap_bytes - first_heap_bytes) / kMiB);
     return measurement;
   }
 
@@ -138,8 +145,7 @@ TEST(ReturningReplicaTest, ListsAndCopiesOnlyAroundTheChanges) {
 TEST(ReturningReplicaTest, DISABLED_FullSizeAfterAnHour) {
   const Measurement measurement = ReturningReplica(kFullBlockCount).MeasureReturn(kHourStride);
   EXPECT_EQ(measurement.copied_count, measurement.stale_count);
-  // The listings are not throttled; see docs/replication.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measurement.source_p99_ratio, 1.25), "source_p99_ratio");
+  EXPECT_LE(measurement.source_p99_ratio, 1.25);
 }
 
 TEST(ReturningReplicaTest, DISABLED_FullSizeEntirelyStale) {

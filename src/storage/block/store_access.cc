@@ -1,12 +1,23 @@
 #include "block/store_access.h"
 
 #include "block/local_replicas.h"
+#include "block/server_context.h"
 #include "runtime/combinators.h"
 
 namespace wutong::block {
 namespace {
 
 constexpr uint32_t kMaxSummaryCount = 4096;
+// An upper bound for most index rows, so that a page of a listing is at most one request.
+constexpr size_t kRowBytes = 256;
+// What one step of a listing typically reads.
+constexpr size_t kListingRequestBytes = 16 * kKiB;
+
+template <typename T>
+Task<T> RunListing(Task<T> listing, BackgroundThrottle* throttle) {
+  if (throttle == nullptr) return listing;
+  return throttle->RunRequest(std::move(listing), kListingRequestBytes);
+}
 
 // Reads a block that is larger than one background request.
 Task<Result<Block>> ReadInSlices(store::BlockStore& store, BackgroundThrottle& throttle,
@@ -21,7 +32,7 @@ Task<Result<Block>> ReadInSlices(store::BlockStore& store, BackgroundThrottle& t
 }  // namespace
 
 Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<BlockRange> ranges,
-                                      Version first_version) {
+                                      Version first_version, BackgroundThrottle* throttle) {
   RangeListing listing;
   size_t row_count = 0;
   for (BlockRange range : ranges) {
@@ -30,8 +41,10 @@ Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<Bloc
         listing.resume_number = range.first;
         co_return listing;
       }
-      const store::SummaryPage page =
-          CO_TRY(co_await store.ListSummariesSince(range, kMaxSummaryCount, first_version));
+      const size_t page_size =
+          throttle == nullptr ? kMaxSummaryCount : throttle->GetRequestBytes() / kRowBytes;
+      const store::SummaryPage page = CO_TRY(
+          co_await RunListing(store.ListSummariesSince(range, page_size, first_version), throttle));
       row_count += page.summaries.size();
       std::ranges::copy_if(page.summaries, std::back_inserter(listing.summaries),
                            [=](const auto& summary) { return summary.version >= first_version; });
@@ -43,13 +56,22 @@ Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<Bloc
 }
 
 Task<Result<std::vector<store::RangeDigest>>> ListChildDigests(store::BlockStore& store,
-                                                               std::vector<BlockRange> parents) {
+                                                               std::vector<BlockRange> parents,
+                                                               BackgroundThrottle* throttle) {
   std::vector<store::RangeDigest> digests;
   for (const BlockRange parent : parents) {
-    const std::vector<store::RangeDigest> children = CO_TRY(co_await store.ListDigests(parent));
+    const std::vector<store::RangeDigest> children =
+        CO_TRY(co_await RunListing(store.ListDigests(parent), throttle));
     digests.insert(digests.end(), children.begin(), children.end());
   }
   co_return digests;
+}
+
+BackgroundThrottle* SelectListingThrottle(const ServerContext& server, SyncContext context) {
+  const std::vector<cluster::GroupRecord>& groups = server.membership.GetMap().groups;
+  const bool is_paced = context.kind == SyncKind::kResync && context.group < groups.size() &&
+                        !groups[context.group].is_under_repair;
+  return is_paced ? server.throttle.get() : nullptr;
 }
 
 Task<Result<Block>> ReadSlicePrefix(store::BlockStore& store, BackgroundThrottle& throttle,

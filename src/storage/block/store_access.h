@@ -10,14 +10,21 @@
 
 namespace wutong::block {
 
+struct ServerContext;
+
 // Lists a prefix of `ranges`, which are ascending and disjoint, in at most a few thousand
-// summaries.
+// summaries. With a `throttle`, this and the next function make background requests.
 Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<BlockRange> ranges,
-                                      Version first_version = 0);
+                                      Version first_version = 0,
+                                      BackgroundThrottle* throttle = nullptr);
 
 // Returns the digests of the children of all `parents`.
 Task<Result<std::vector<store::RangeDigest>>> ListChildDigests(store::BlockStore& store,
-                                                               std::vector<BlockRange> parents);
+                                                               std::vector<BlockRange> parents,
+                                                               BackgroundThrottle* throttle);
+
+// Returns nullptr for a sync that is urgent. A repair copies all that it lists, which paces it.
+BackgroundThrottle* SelectListingThrottle(const ServerContext& server, SyncContext context);
 
 // Reads as much of the `byte_count` bytes from the start of `slice` as one request of `throttle`
 // permits.

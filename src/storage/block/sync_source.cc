@@ -76,7 +76,8 @@ rpc::ResponseTask<ListDigestsRequest> ListDigests(ServerContext& server,
   CO_TRY(CheckLimit("parent count", request.parents.size(), request.kMaxParentCount));
   // The listing may find damage, and a repair may end while it runs.
   DigestListing listing{.damaged_ranges = server.store.ListDamagedRanges(request.context.group)};
-  auto digests = co_await ListChildDigests(server.store, std::move(request.parents));
+  auto digests = co_await ListChildDigests(server.store, std::move(request.parents),
+                                           SelectListingThrottle(server, request.context));
   CO_TRY(CheckContext(server, request.context));
   listing.digests = CO_TRY(std::move(digests));
   listing.damaged_ranges.merge(server.store.ListDamagedRanges(request.context.group));
@@ -88,7 +89,8 @@ rpc::ResponseTask<ListRangesRequest> ListRequestedRanges(ServerContext& server,
   CO_TRY(CheckLimit("range count", request.ranges.size(), request.kMaxRangeCount));
   for (const BlockRange range : request.ranges) CO_TRY(ValidateRange(range));
   RangeListing listing =
-      CO_TRY(co_await ListRanges(server.store, std::move(request.ranges), request.first_version));
+      CO_TRY(co_await ListRanges(server.store, std::move(request.ranges), request.first_version,
+                                 SelectListingThrottle(server, request.context)));
   CO_TRY(CheckContext(server, request.context));
   listing.floor = server.store.GetFloor(request.context.group);
   co_return listing;
