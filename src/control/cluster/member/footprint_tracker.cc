@@ -4,8 +4,10 @@ namespace wutong::cluster {
 namespace {
 
 constexpr Duration kInterval = 10s;
-// Bounds a node's calls to the controller. One that changes blocks all over the tree declares that.
-constexpr size_t kMaxMissCountPerInterval = 32;
+// These bound a node's calls to the controller. One that changes blocks all over the tree declares
+// that instead. Striping a directory takes up to about 130 misses, in a few calls.
+constexpr size_t kMaxMissCountPerInterval = 256;
+constexpr size_t kMaxCallCountPerInterval = 32;
 // Exceeds the time between two frames of most renders.
 constexpr int kLifetimeIntervalCount = 30;
 // Not every new term shows in the map.
@@ -81,6 +83,7 @@ void FootprintTracker::InsertRange(BlockRange range) {
 
 bool FootprintTracker::AdmitEntries(size_t entry_count) {
   const bool is_admitted = IsStarted() && ++miss_count_ <= kMaxMissCountPerInterval &&
+                           sequence_ - interval_sequence_ < kMaxCallCountPerInterval &&
                            CountEntries() + entry_count <= Footprint::kMaxEntryCount;
   if (IsBounded()) {
     needs_refresh_ |= !is_admitted;
@@ -157,6 +160,7 @@ Task<> FootprintTracker::ExpireEntries() {
     for (bool is_due = false; !is_due || clock.GetLowerBound() <= last_version;) {
       co_await Sleep(kInterval);
       miss_count_ = 0;
+      interval_sequence_ = sequence_;
       if (++interval_count % kRefreshIntervalCount == 0 && IsBounded()) RequestRefresh();
       is_due = interval_count >= last_interval || untracked_generation_ ||
                CountEntries() > Footprint::kMaxEntryCount / 2;

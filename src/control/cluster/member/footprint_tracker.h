@@ -68,7 +68,8 @@ class FootprintTracker {
   Task<> ExpireEntries();
   void RemoveEntriesUpTo(uint64_t generation);
 
-  size_t min_disk_count_ = SIZE_MAX;
+  // Below this, an unavailable log is rare, and its nodes have masters that most calls need anyway.
+  size_t min_disk_count_ = 24;
   Membership* membership_ = nullptr;
   Controller controller_;
   std::function<void()> add_pinned_locks_;
@@ -81,7 +82,8 @@ class FootprintTracker {
 
   uint64_t term_id_ = 0;
   uint64_t sequence_ = 0;
-  Footprint additions_;  // Since the last request.
+  uint64_t interval_sequence_ = 0;  // At the start of the current interval.
+  Footprint additions_;             // Since the last request.
   bool needs_refresh_ = true;
   uint64_t revision_ = 0;
   uint64_t declared_revision_ = 0;

@@ -76,6 +76,7 @@ Result<> MeasureEvent(FarmScenario& scenario, const FarmScenarioOptions& options
   const Epoch first_epoch = farm.GetLatestMap().epoch;
   const Duration start_time = farm.GetSimulator().GetTime();
   const double start_cpu_seconds = GetCpuSeconds();
+  const int64_t first_declaration_count = farm.SumMetric("footprint_declarations_total");
   TRY(ListEvents().at(name)(scenario, options));
 
   const PublishStatistics publishes = scenario.EndPeriod();
@@ -87,7 +88,8 @@ Result<> MeasureEvent(FarmScenario& scenario, const FarmScenarioOptions& options
   getrusage(RUSAGE_SELF, &usage);
   fmt::print(
       "{}: seconds={:.1f} publishes={} p99_ms={:.1f} max_ms={} over_1s={:.2f}% blocked={:.2f}% "
-      "unavailable_groups={:.2f}% unreplayed_logs={} epochs={} cpu_seconds={:.1f} peak_mib={}\n",
+      "unavailable_groups={:.2f}% unreplayed_logs={} epochs={} declarations={} "
+      "cpu_seconds={:.1f} peak_mib={}\n",
       name, (farm.GetSimulator().GetTime() - start_time) / 1.0s, publishes.count,
       publishes.p99_latency / 1.0ms, publishes.max_latency / 1ms,
       to_percent(publishes.slow_count, publishes.count),
@@ -98,7 +100,9 @@ Result<> MeasureEvent(FarmScenario& scenario, const FarmScenarioOptions& options
                             [&](const auto& entry) {
                               return !map.IsLive(entry.first) && map.MayHoldLocks(entry.first);
                             }),
-      map.epoch - first_epoch, GetCpuSeconds() - start_cpu_seconds, usage.ru_maxrss / 1024);
+      map.epoch - first_epoch,
+      farm.SumMetric("footprint_declarations_total") - first_declaration_count,
+      GetCpuSeconds() - start_cpu_seconds, usage.ru_maxrss / 1024);
   std::fflush(stdout);
   return {};
 }

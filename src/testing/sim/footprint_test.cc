@@ -1,0 +1,191 @@
+// A node loses power together with the other replica of its log, which is also a lock master.
+#include <gtest/gtest.h>
+
+#include "fs/layout.h"
+#include "sim/fault_test_fixture.h"
+
+namespace wutong::sim {
+namespace {
+
+class UnavailableLog {
+ public:
+  // The first three nodes are the controllers, and none of them is lost.
+  static constexpr size_t kReader = 0;
+
+  explicit UnavailableLog(size_t min_disk_count = 0)
+      : farm_({.node_count = 12,
+               .node = {.file_system = {.stripe_count = 2}},
+               .footprint_min_disk_count = min_disk_count}) {
+    farm_.RunFor(2s);
+    peer_ = farm_.FindActiveController() == 1 ? 2 : 1;
+    for (victim_ = 3;; ++victim_) {
+      const Incarnation incarnation = farm_.GetMembership(victim_).GetIncarnation();
+      const GroupId group = farm_.GetLatestMap().incarnations.at(incarnation).log_group.value();
+      partner_ = farm_.ListReplicaIndexes(group).back();
+      if (partner_ >= 3 && KeepsMaster(fs::kRootInode)) break;
+    }
+  }
+
+  FaultTestFarm& GetFarm() { return farm_; }
+  size_t GetPeer() const { return peer_; }  // Not the active controller.
+  size_t GetVictim() const { return victim_; }
+
+  // Returns a path in a new shared directory, whose groups all stay available. Either its bucket
+  // or the directory's inode loses its master.
+  std::string CreateDirectoryForFile(bool loses_bucket_master) {
+    while (true) {
+      const std::string path = fmt::format("/{}", directory_count_++);
+      farm_.Call(loses_bucket_master ? peer_ : partner_, &PathClient::MakeDirectory, path);
+      farm_.ShareDirectory(path, peer_, kReader);
+      const BlockNumber number = farm_.Call(peer_, &PathClient::GetAttributes, path).inode;
+      const fs::Inode directory =
+          DecodeTagged<fs::Inode>(
+              farm_.RunTask(peer_, farm_.GetFileSystem(peer_).ReadMetadataBlock(number))->data)
+              .value();
+      if (!directory.IsStriped()) continue;
+      const BlockNumber bucket = fs::GetBucketNumber(directory, "frame");
+      const auto is_suitable = [&](BlockNumber stripe) {
+        return loses_bucket_master ? StaysAvailable(stripe) : KeepsMaster(stripe);
+      };
+      if (StaysAvailable(number) && GetMaster(number) != farm_.FindActiveController() &&
+          KeepsMaster(directory.time_range) &&
+          std::ranges::all_of(directory.stripes, is_suitable) &&
+          KeepsMaster(number) == loses_bucket_master &&
+          KeepsMaster(bucket) != loses_bucket_master) {
+        return path + "/frame";
+      }
+    }
+  }
+
+  void CutPower() {
+    farm_.KillNode(victim_, /*is_power_loss=*/true);
+    farm_.KillNode(partner_, /*is_power_loss=*/true);
+    farm_.RunFor(5s);
+  }
+
+  void RestorePower() {
+    farm_.StartNode(victim_);
+    farm_.StartNode(partner_);
+    ASSERT_TRUE(farm_.WaitUntilHealthy());
+  }
+
+  template <typename T>
+  bool ReturnsSoon(const PendingCall<T>& call) {
+    return farm_.GetSimulator().RunUntil([&] { return call->has_value(); }, 10s);
+  }
+
+ private:
+  bool IsLost(size_t index) const { return index == victim_ || index == partner_; }
+  size_t GetMaster(BlockNumber number) {
+    return farm_.ListReplicaIndexes(GetGroupId(number)).front();
+  }
+  bool KeepsMaster(BlockNumber number) { return !IsLost(GetMaster(number)); }
+  bool StaysAvailable(BlockNumber number) {
+    return KeepsMaster(number) || !IsLost(farm_.ListReplicaIndexes(GetGroupId(number)).back());
+  }
+
+  FaultTestFarm farm_;
+  size_t peer_ = 0;
+  size_t victim_ = 0;
+  size_t partner_ = 0;
+  int directory_count_ = 0;
+};
+
+bool CanPublishInOtherDirectory(size_t min_disk_count) {
+  UnavailableLog scenario(min_disk_count);
+  FaultTestFarm& farm = scenario.GetFarm();
+  const std::string own_path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
+  const std::string other_path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
+  farm.Call(scenario.GetVictim(), &PathClient::WriteFile, own_path, "own");
+  scenario.CutPower();
+  const auto call = farm.StartCall(scenario.GetPeer(), &PathClient::WriteFile, other_path, "x");
+  const bool has_returned = scenario.ReturnsSoon(call);
+  scenario.RestorePower();
+  EXPECT_TRUE(farm.WaitForCall(call));
+  EXPECT_EQ(farm.Call(UnavailableLog::kReader, &PathClient::ReadFile, own_path), "own");
+  farm.ExpectClean();
+  return has_returned;
+}
+
+TEST(FootprintTest, UnavailableLogBlocksNoOtherDirectory) {
+  EXPECT_TRUE(CanPublishInOtherDirectory(/*min_disk_count=*/0));
+  EXPECT_FALSE(CanPublishInOtherDirectory(/*min_disk_count=*/SIZE_MAX));
+}
+
+// The victim writes a file just before the power loss. If that is acknowledged, a peer must read
+// it.
+bool ReadsAcknowledgedFile(bool reaches_controller) {
+  UnavailableLog scenario;
+  FaultTestFarm& farm = scenario.GetFarm();
+  const size_t victim = scenario.GetVictim();
+  // So that the victim needs nothing else from the controller's node.
+  farm.Call(victim, &PathClient::WriteFile, "/first", "");
+  const std::string path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
+  std::ignore = farm.TryCall(victim, &PathClient::GetAttributes, path);
+  if (!reaches_controller) {
+    farm.GetSimulator().GetNetwork().SetBlocked(
+        farm.GetMachine(victim).GetNetwork(),
+        farm.GetMachine(*farm.FindActiveController()).GetNetwork(), true);
+  }
+  const auto write = farm.StartCall(victim, &PathClient::WriteFile, path, "frame");
+  farm.GetSimulator().RunUntil([&] { return write->has_value(); }, 100ms);
+  EXPECT_TRUE(write->has_value() || !reaches_controller);
+  const bool is_acknowledged = write->has_value();
+  scenario.CutPower();
+  farm.GetSimulator().GetNetwork().SetBlocked(
+      farm.GetMachine(victim).GetNetwork(),
+      farm.GetMachine(*farm.FindActiveController()).GetNetwork(), false);
+  const auto read = farm.StartCall(UnavailableLog::kReader, &PathClient::ReadFile, path);
+  if (!scenario.ReturnsSoon(read)) scenario.RestorePower();
+  return farm.WaitForCall(read) == "frame" || !is_acknowledged;
+}
+
+TEST(FootprintTest, PeerWaitsForLoggedEntry) {
+  ExpectRuleIsNeeded("footprint_blocks_ranges",
+                     [] { return ReadsAcknowledgedFile(/*reaches_controller=*/true); });
+}
+
+TEST(FootprintTest, RecordWaitsForDeclaration) {
+  ExpectRuleIsNeeded("footprint_before_record",
+                     [] { return ReadsAcknowledgedFile(/*reaches_controller=*/false); });
+}
+
+TEST(FootprintTest, ListingWaitsForLoggedEntry) {
+  ExpectRuleIsNeeded("footprint_has_intent_locks", [] {
+    UnavailableLog scenario;
+    FaultTestFarm& farm = scenario.GetFarm();
+    const std::string path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/false);
+    farm.Call(scenario.GetPeer(), &PathClient::WriteFile, path, "");
+    farm.Call(scenario.GetPeer(), &PathClient::Unlink, path);
+    farm.Call(scenario.GetVictim(), &PathClient::WriteFile, path, "frame");
+    scenario.CutPower();
+    const auto listing = farm.StartCall(UnavailableLog::kReader, &PathClient::ListDirectory,
+                                        path.substr(0, path.rfind('/')));
+    if (!scenario.ReturnsSoon(listing)) scenario.RestorePower();
+    return farm.WaitForCall(listing) == std::vector<std::string>{"frame"};
+  });
+}
+
+TEST(FootprintTest, FewPublishesCallTheController) {
+  UnavailableLog scenario;
+  FaultTestFarm& farm = scenario.GetFarm();
+  const std::string path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
+  const auto publish_files = [&](int first_number, int end_number) {
+    for (int number = first_number; number < end_number; ++number) {
+      const std::string name = fmt::format("{}{}", path, number);
+      for (const size_t index : {scenario.GetVictim(), scenario.GetPeer()}) {
+        farm.Call(index, &PathClient::WriteFile, name + ".part", "frame");
+        farm.Call(index, &PathClient::Rename, name + ".part", fmt::format("{}.{}", name, index),
+                  fs::RenameMode::kReplace);
+      }
+    }
+  };
+  publish_files(0, 10);
+  const int64_t count = farm.SumMetric("footprint_declarations_total");
+  publish_files(10, 100);
+  // Two for each run of 32 inodes, until the node has used all its groups.
+  EXPECT_LE(farm.SumMetric("footprint_declarations_total") - count, 2 * 2 * 4);
+}
+
+}  // namespace
+}  // namespace wutong::sim
