@@ -100,6 +100,20 @@ def test_cached_reads_send_no_request_and_see_a_later_append(cluster):
             assert os.pread(file.fileno(), 200, 0) == b"t" * size
 
 
+def test_reads_of_published_frame_send_no_request_and_see_a_later_append(cluster):
+    writer, reader, _ = (directory / "frame" for directory in create_directory(cluster, "shot"))
+    writer.with_name("part").write_bytes(b"f")
+    writer.with_name("part").rename(writer)
+    read_count = 40  # Fewer than make any file quiet.
+    with reader.open("rb", buffering=0) as file:
+        counters = cluster.measure_counters(
+            1, lambda: [os.pread(file.fileno(), 2, 0) for _ in range(read_count)])
+        assert counters["fuse_getattr_requests_total"] < read_count / 2
+        with writer.open("ab") as log:
+            log.write(b"g")
+        assert os.pread(file.fileno(), 2, 0) == b"fg"
+
+
 def test_crossed_unlinks_of_cached_names_do_not_deadlock(cluster):
     directories = create_directory(cluster, "shot")[:2]
     barrier = threading.Barrier(2)

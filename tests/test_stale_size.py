@@ -2,18 +2,27 @@
 
 import fcntl
 import os
+import time
 
 import pytest
 
+REFRESH_TIMEOUT = 1
 
-def test_sendfile_has_append_that_peer_has_closed(directories, tmp_path):
+
+@pytest.mark.parametrize("is_quiet", [False, True])
+def test_sendfile_has_append_that_peer_has_closed(directories, tmp_path, is_quiet):
     (directories[1] / "log").write_bytes(b"first")
     with (directories[0] / "log").open("rb") as source, (tmp_path / "copy").open("wb") as copy:
-        fcntl.flock(source, fcntl.LOCK_SH)  # A grace period could outlast the peer's wait.
-        assert source.read() == b"first"
+        if not is_quiet:
+            fcntl.flock(source, fcntl.LOCK_SH)
+        assert all(os.pread(source.fileno(), 10, 0) == b"first" for _ in range(100))
         for expected_size in range(10, 60, 5):
+            start_time = time.monotonic()
             with (directories[1] / "log").open("ab") as log:
                 log.write(b"later")
+            # Starved threads of other tests can prolong a grace period beyond the peer's wait.
+            if is_quiet and time.monotonic() - start_time >= REFRESH_TIMEOUT:
+                os.fstat(source.fileno())
             assert os.sendfile(copy.fileno(), source.fileno(), 0, 1000) == expected_size
 
 

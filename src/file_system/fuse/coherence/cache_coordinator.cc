@@ -216,9 +216,10 @@ bool CacheCoordinator::AdmitFileTimeout(InodeRecord& record, const fs::Attribute
   }
   if (record.GetHandleCount() > 0) {
     if (record.ForbidsTimeouts()) return false;
+    // A file that a rename has published rarely grows.
     const bool is_quiet = reader_scan_time_ && loop_.GetTime() < *reader_scan_time_ + kQuietFileAge
                               ? age >= kQuietFileAge
-                              : age >= kMinOpenFileAge ||
+                              : age >= kMinOpenFileAge || attributes.naming_count > 0 ||
                                     ++record.unchanged_request_count > kMinUnchangedRequestCount;
     if (!is_quiet) return false;
     record.RecordUnknownReaders();

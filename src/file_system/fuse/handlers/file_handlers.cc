@@ -20,6 +20,10 @@ constexpr Duration kPageDropTimeout = 100ms;
 // The size of a listed entry whose name has 9 to 16 bytes.
 constexpr size_t kTypicalDirentSize = FUSE_NAME_OFFSET + 16;
 constexpr Duration kWriteRetryDelay = 100ms;
+// After this many consecutive READ requests of one handle, the loop has no other reader to serve.
+// The kernel reads ahead so little that a transfer to another thread would then delay the handle.
+constexpr uint64_t kMinSoleReaderRequestCount = 8;
+constexpr size_t kMinSoleReaderOffloadSize = 2 * kMinBulkBytes;
 
 void SendPieces(Request& request, const std::vector<Buffer>& pieces) {
   if (pieces.size() >= IOV_MAX) {
@@ -78,10 +82,13 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
   size_t size = 0;
   for (const Buffer& piece : pieces) size += piece.size();
   read_bytes_ += static_cast<int64_t>(size);
+  if (std::exchange(last_read_handle_, arguments.fh) != arguments.fh) consecutive_read_count_ = 0;
+  const bool is_faster_inline =
+      ++consecutive_read_count_ > kMinSoleReaderRequestCount && size < kMinSoleReaderOffloadSize;
   // A drop of the pages waits for their reply. But the kernel's size must not change before a short
   // reply, and PageChecksums takes the pages of a mappable file as filled.
   if (!fills_pages || size < arguments.size || context_.checksums.IsMappable(request.inode) ||
-      pieces.size() >= IOV_MAX || !ShouldOffload(size)) {
+      pieces.size() >= IOV_MAX || !ShouldOffload(size) || is_faster_inline) {
     SendPieces(request, pieces);
   } else if (request.MarkAnswered()) {
     ++file->started_reply_count;

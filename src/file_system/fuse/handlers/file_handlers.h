@@ -58,6 +58,8 @@ class FileHandlers {
   PageFills fills_{context_};
   ExpiringSemaphore write_memory_{context_.loop, kMaxUnansweredWriteBytes};
   int64_t& publish_count_ = context_.loop.GetMetrics().GetValue("fuse_publishes_total");
+  fs::HandleId last_read_handle_ = 0;
+  uint64_t consecutive_read_count_ = 0;
   int64_t& read_bytes_ = context_.loop.GetMetrics().GetValue("fuse_read_bytes_total");
   int64_t& written_bytes_ = context_.loop.GetMetrics().GetValue("fuse_written_bytes_total");
   int64_t refused_writeback_count_ = 0;
