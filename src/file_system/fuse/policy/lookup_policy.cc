@@ -31,13 +31,16 @@ bool IsPathWalk(SystemCall call) {
   return call >= SystemCall::kPathWalk && call <= SystemCall::kOpen;
 }
 
+bool HasOtherSuspectEntry(const InodeRecord& record, const EntryKey& key) {
+  const std::shared_ptr<CachedEntry> entry = record.suspect_entry.lock();
+  return entry && !entry->has_ended && entry->key != key;
+}
+
 // The expiry of a suspect entry waits for a rename in progress. A kernel without that notification
 // leaves only the first lookup after the loss of the lock to show it.
 bool HasLostOtherEntry(const InodeRecord& record, const EntryKey& key) {
-  const std::shared_ptr<CachedEntry> entry = record.suspect_entry.lock();
-  return (entry && !entry->has_ended && entry->key != key) ||
-         (!record.name_lock_time && record.granted_key_hash &&
-          record.granted_key_hash != key.ComputeHash());
+  return HasOtherSuspectEntry(record, key) || (!record.name_lock_time && record.granted_key_hash &&
+                                               record.granted_key_hash != key.ComputeHash());
 }
 
 }  // namespace
@@ -208,13 +211,19 @@ LookupPolicy::Hazard LookupPolicy::FindHazard(const Lookup& lookup, const PastLo
   if (!IsRuleEnabled("rename_guard")) return Hazard::kNone;
   const FuseNodeId node = placement.node;
   const InodePointer record = inodes_.FindRecord(node);
+  // Another thread's lookup may have given the target an alias of the source's node.
+  const fs::InodeNumber inode = nodes_.ResolveNode(node);
   // The source is the thread's previous lookup, or else a cached entry, which needed no request.
   std::optional<uint64_t> source_time = lookup.suspect_entry_time;
   if (source != nullptr && !IsNameLockedSince(source->node, source->time)) {
-    if (source->node == node) return Hazard::kSameNode;
+    if (nodes_.ResolveNode(source->node) == inode) return Hazard::kSameNode;
     source_time = std::min(source->time, source_time.value_or(source->time));
   }
   if (record && HasLostOtherEntry(*record, lookup.key)) return Hazard::kSameNode;
+  for (const FuseNodeId other : nodes_.ListNodes(inode)) {
+    const InodePointer other_record = inodes_.FindRecord(other);
+    if (other_record && HasOtherSuspectEntry(*other_record, lookup.key)) return Hazard::kSameNode;
+  }
   // Any other reply would make the kernel drop a valid entry, and the mounts below it.
   const bool has_new_name = placement.kind != Placement::Kind::kInPlace ||
                             (record && record->naming_time > lookup.start_time);
