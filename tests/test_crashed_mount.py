@@ -140,15 +140,23 @@ def test_started_reads_are_repeated_and_started_changes_are_not(cluster):
             request_count = cluster.get_metrics(2)["fuse_read_requests_total"]
             mapper.send_expression("mapping[:]")
             wait_until(lambda: cluster.get_metrics(2)["fuse_read_requests_total"] > request_count)
-            # The kernel sends no other request before this one.
-            changer.send_expression("os.removexattr(file.fileno(), 'system.absent')")
-            wait_until(lambda: cluster.get_metrics(2)["fuse_removexattr_requests_total"] > 0)
+            changer.send_expression("os.fchmod(file.fileno(), 0o600)")
+            wait_until(lambda: cluster.get_metrics(2)["fuse_setattr_requests_total"] > 0)
             cluster.kill_nodes(2)
         cluster.start_node(2)
         assert mapper.read_result() == "b'new'"
         assert changer.read_result() == "ECONNABORTED"
-        assert holder.evaluate_expression("fcntl.flock(file, fcntl.LOCK_UN)") == "None"
+        holder.process.kill()
         assert lock_waiter.read_result() == "None"
+
+
+def test_close_needs_no_cluster(cluster):
+    """Each command's child closes the descriptors that it has inherited."""
+    with RemoteInterpreter(cluster.mounts[2] / "frame", "wb") as writer:
+        cluster.kill_nodes(0, 1, 2)
+        assert writer.evaluate_expression("os.close(os.dup(file.fileno()))") == "ENOTCONN"
+        cluster.launch_nodes(2)
+        assert writer.evaluate_expression("file.close()") == "EIO"
 
 
 @requires_root

@@ -549,6 +549,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Task<Result<T>> RunOnHandle(HandleId id, Operation operation, const CallStatus* call = nullptr) {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return MakePosixError(EBADF);
+    // Such a handle has nothing to revalidate, so its close need not wait for the cluster.
+    if (handle->has_lost_lock && !handle->is_writable) CO_TRY(handle->CheckUsable());
 
     Result<T> result = co_await runner_.Run<T>(
         [&](Session& session) -> Task<Result<T>> {

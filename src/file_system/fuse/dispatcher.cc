@@ -430,6 +430,7 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
     case FUSE_FSYNCDIR:
       return files_.HandleSync(request);
     case FUSE_SYNCFS:
+      if (std::exchange(has_unreported_crash_, false)) return ReplyWithErrno(request, EIO);
       return files_.HandleSyncAll(request);
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:

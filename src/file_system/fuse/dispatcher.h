@@ -117,6 +117,7 @@ class RequestDispatcher final : public fs::KernelCache {
   std::map<uint64_t, std::function<void(DeviceMessage)>> withdrawn_waits_;  // By `unique`.
   std::optional<TimePoint> disconnect_time_;
   bool has_refused_caller_ = false;
+  bool has_unreported_crash_ = false;  // It may have lost writes, and no SYNCFS has followed.
   int handle_change_count_ = 0;
   int running_handler_count_ = 0;
   Condition request_suspended_;

@@ -122,8 +122,11 @@ void RequestDispatcher::RecoverState(const SavedHandlers& saved,
   std::set<fs::InodeNumber> inodes;
   for (const SavedOpenFile& file : saved.open_files) {
     handles_.RestoreHandle(file);
+    has_unreported_crash_ |= file.needs_flush;
     if (file.is_directory) continue;
     InodeRecord& record = *handles_.GetFile(file.handle).record;
+    record.BeginPageDrop(/*includes_all_pages=*/true);
+    record.EndPageDrop(/*includes_all_pages=*/true);
     record.TakeUnknownReaders();
     record.RecordReader(file.opener_id);
     if (!context_.file_system.CheckHandle(file.handle)) record.ForbidTimeouts();

@@ -192,9 +192,11 @@ bool MountKeeper::WaitForNodeExit() {
     }
     return true;
   };
-  // The kernel repeats a read-ahead that has failed, so the first round may be invisible.
-  const auto fail_page_fill = [&](const HeldRequest& request) {
-    return FindLockedPages(request.message) && fail_request(request);
+  // The kernel repeats a read-ahead that has failed, and most programs repeat a read after EINTR.
+  const auto fail_page_fill = [this](const HeldRequest& request) {
+    if (!FindLockedPages(request.message)) return false;
+    AnswerRequest(request.message, EINTR);
+    return true;
   };
   TimePoint check_time = Clock::now() + kBlockedThreadInterval;
   TimePoint scan_deadline;
@@ -275,7 +277,7 @@ bool MountKeeper::WaitForSuccessor() {
   while (WaitForInput(descriptors_.listener, deadline_)) {
     client_ = real_runtime::OwnedDescriptor(accept(descriptors_.listener, nullptr, nullptr));
     if (!client_ || !WaitForInput(client_.Get(), Clock::now() + kStartTimeout)) return false;
-    KeeperCommand command{};
+    KeeperCommand command = KeeperCommand::kEndMount;
     if (recv(client_.Get(), &command, sizeof(command), 0) <= 0) continue;  // The start has failed.
     if (command != KeeperCommand::kTakeMount) return false;
     const Result<> result = SendCrashedMount(client_.Get(), MakeCrashedMount());

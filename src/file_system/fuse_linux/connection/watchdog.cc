@@ -143,6 +143,10 @@ struct NodeExitHandler {
   // that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
   [[noreturn]] void HandleNodeExit() {
     Device device(device_fd);
+    // A caller whose change fails must not find the state from before it in the kernel's caches.
+    if (IsRuleEnabled("invalidate_after_exit")) {
+      for (const FuseNodeId node : table->ListGrants()) InvalidateInode(device_fd, node);
+    }
     if (crash_state && crash_state->memory->IsUsable() && KeepMount(device)) _exit(0);
     FailHeldWriteBack(ENOTCONN);
     [[maybe_unused]] const std::future<void> scan = EndRequestsOfNode(device, keeper);
