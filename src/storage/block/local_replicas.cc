@@ -100,14 +100,16 @@ void LocalReplicas::HandleMapChange() {
 // another needs space only until the store's next checkpoint, so its parts can fit one at a time.
 // So can many small records, because the store assumes that each new row splits an index node.
 Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest request) {
+  const bool has_log_block = std::ranges::any_of(request.blocks, IsLogBlock);
   if (request.is_file_data || request.blocks.size() < 2 ||
-      (std::ranges::any_of(request.blocks, IsLogBlock) && !HasOnlyWholeRecords(request.blocks))) {
+      (has_log_block && !HasOnlyWholeRecords(request.blocks))) {
     co_return co_await WriteAtomically(writer, std::move(request));
   }
   const Result<> result = co_await WriteAtomically(writer, request);
-  // The store refuses a batch that exceeds a journal record as an invalid argument.
+  // The store refuses a batch that exceeds a journal record as an invalid argument. A log divides
+  // such a batch itself.
   if (result || (result.error().code != ErrorCode::kNoSpace &&
-                 result.error().code != ErrorCode::kInvalidArgument)) {
+                 (has_log_block || result.error().code != ErrorCode::kInvalidArgument))) {
     co_return result;
   }
   std::ranges::partition(request.blocks, std::not_fn(&Block::IsPresent));
