@@ -69,6 +69,11 @@ def list_descendants(pid):
     return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
+def read_mount_table(name="mounts"):
+    """The mount point of another test need not be UTF-8."""
+    return Path("/proc/self", name).read_text(errors="replace")
+
+
 def is_process_running(pid):
     """False once every thread has exited, even if the process has not been reaped."""
     try:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import publish_files, run_wutong, verify_files, wait_until
+from local_cluster import publish_files, read_mount_table, run_wutong, verify_files, wait_until
 
 
 def list_processes(directory, includes_disk_helpers=True):
@@ -76,7 +76,7 @@ def test_down_works_after_crash_and_pause_and_ends_only_own_processes(create_clu
 
     cluster.stop()
     assert list_processes(cluster.directory) == []
-    assert f"{cluster.directory}/" not in Path("/proc/self/mounts").read_text()
+    assert f"{cluster.directory}/" not in read_mount_table()
     assert other_cluster.get_status()["health"] == "ok"
     cluster.start()
     verify_files(cluster.mounts[2], files)

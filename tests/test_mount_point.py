@@ -6,19 +6,18 @@ import errno
 import os
 import shutil
 import socket
-from pathlib import Path
 
 import pytest
 
 from background_load import repeat_in_background
-from local_cluster import run_wutong, wait_until
+from local_cluster import read_mount_table, run_wutong, wait_until
 from posix_support import get_errno, requires_root, run_command
 
 MS_BIND = 4096
 
 
 def list_mount_options(mount):
-    lines = map(str.split, Path("/proc/self/mounts").read_text().splitlines())
+    lines = map(str.split, read_mount_table().splitlines())
     return [fields[3] for fields in lines if fields[1] == str(mount)]
 
 

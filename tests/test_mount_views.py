@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import WUTONG, run_wutong, wait_until
+from local_cluster import WUTONG, read_mount_table, run_wutong, wait_until
 from posix_support import get_errno, requires_root, run_command
 
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
@@ -335,7 +335,7 @@ def test_absent_path_of_nested_mount_fails_when_it_returns(propagating_cluster):
         assert get_errno(os.listdir, f"{confined}/root{mount}/show/secret") == errno.ENOTCONN
         (mount / "show/cache").mkdir()
         (mount / "show/cache/frame").touch()
-        wait_until(lambda: f" {path} " in Path("/proc/self/mountinfo").read_text())
+        wait_until(lambda: f" {path} " in read_mount_table("mountinfo"))
         run_command("umount", "--lazy", path)
         wait_until(lambda: os.access(path, os.W_OK))
 

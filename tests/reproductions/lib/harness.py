@@ -12,7 +12,7 @@ import tempfile
 import traceback
 from pathlib import Path
 
-from local_cluster import LocalCluster, list_descendants, poll_until
+from local_cluster import LocalCluster, list_descendants, poll_until, read_mount_table
 
 IS_CONTROL = "--control" in sys.argv[1:]
 KIB, MIB = 1 << 10, 1 << 20
@@ -79,7 +79,7 @@ def run_in_child(function, timeout, uid=None, starts_group=False):
 
 
 def list_mount_points(directory):
-    paths = [line.split()[4] for line in Path("/proc/self/mountinfo").read_text().splitlines()]
+    paths = [line.split()[4] for line in read_mount_table("mountinfo").splitlines()]
     return [path.encode().decode("unicode_escape") for path in paths
             if path.startswith(f"{directory}/")]
 

@@ -24,7 +24,7 @@ from typing import Any
 
 from forced_stop import get_forced_stop_arguments
 from harness import IS_CONTROL, KIB, MIB  # noqa: F401
-from local_cluster import WUTONG, poll_until
+from local_cluster import WUTONG, poll_until, read_mount_table
 
 IS_VERBOSE = "--verbose" in sys.argv
 MNT_DETACH = 2
@@ -298,7 +298,7 @@ def find_read_failure(machine: Machine, files: FileSizes, timeout: float = 30) -
 
 
 def abort_mounts(root_directory: Path) -> None:
-    for line in reversed(Path("/proc/self/mounts").read_text().splitlines()):
+    for line in reversed(read_mount_table().splitlines()):
         if (mount_point := line.split()[1]).startswith(f"{root_directory}/"):
             subprocess.run(
                 ["umount", "--lazy", "--force", "--no-canonicalize", mount_point],
@@ -336,7 +336,7 @@ def run_as_init_process(
 
 def detach_inherited_mounts() -> None:
     """A copy of another cluster's mount in this namespace would keep its FUSE connection open."""
-    for line in reversed(Path("/proc/self/mounts").read_text().splitlines()):
+    for line in reversed(read_mount_table().splitlines()):
         _, mount_point, file_system_type, *_ = line.split()
         if file_system_type.startswith("fuse") and mount_point.startswith("/var/tmp/"):
             ctypes.CDLL(None).umount2(mount_point.encode(), MNT_DETACH)

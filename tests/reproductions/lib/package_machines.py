@@ -17,6 +17,7 @@ import time
 import traceback
 from pathlib import Path
 
+from local_cluster import read_mount_table
 from network_namespace import Switch
 
 IS_CONTROL = "--control" in sys.argv[1:]
@@ -72,7 +73,7 @@ exec env container=namespaces \\
 
 
 def get_cgroup_root():
-    lines = Path("/proc/self/mounts").read_text().splitlines()
+    lines = read_mount_table().splitlines()
     return next(Path(fields[1]) for fields in map(str.split, lines) if fields[2] == "cgroup2")
 
 

@@ -10,10 +10,10 @@ import errno
 import os
 import socket
 import time
-from pathlib import Path
 
 import search_path  # noqa: F401
 from data_support import IS_CONTROL, check_result, libc, run_case
+from local_cluster import read_mount_table
 
 CLONE_NEWNS, MS_REC, MS_PRIVATE = 0x20000, 0x4000, 0x40000
 
@@ -33,7 +33,7 @@ def check_nested_mount(cluster):
     if IS_CONTROL:
         os.stat(address)
     result = errno.errorcode.get(socket.socket(socket.AF_UNIX).connect_ex(address), "success")
-    is_mounted = f" {local / 'run'} " in Path("/proc/self/mounts").read_text()
+    is_mounted = f" {local / 'run'} " in read_mount_table()
     server.close()
     return (
         not is_mounted,

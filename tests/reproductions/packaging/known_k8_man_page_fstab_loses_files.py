@@ -15,6 +15,7 @@ from pathlib import Path
 
 import search_path  # noqa: F401
 from known_support import IS_CONTROL, Verdict, local_cluster, run_case
+from local_cluster import read_mount_table
 
 from namespace_machine import Machine
 from network_namespace import Switch
@@ -61,7 +62,7 @@ ls cluster/mnt/0 > stored
 
 
 def remove_cgroup(name):
-    for fields in map(str.split, Path("/proc/self/mounts").read_text().splitlines()):
+    for fields in map(str.split, read_mount_table().splitlines()):
         if fields[2] == "cgroup2":
             for directory, _, _ in os.walk(Path(fields[1]) / name, topdown=False):
                 os.rmdir(directory)
