@@ -16,6 +16,7 @@ constexpr MetricDescription kCatalog[] = {
     {"block_read_bytes_total", "Bytes of blocks that this node's replicas served."},
     {"block_read_retries_total", "Block reads that were repeated."},
     {"block_redirects_total", "Reads that this node redirected to a peer that caches the block."},
+    {"block_relayed_blocks_total", "Blocks that this node wrote home for other nodes' logs."},
     {"block_repairs_total", "Corrupt copies that were replaced from another replica."},
     {"block_stale_epoch_writes_rejected_total", "Writes refused for an outdated cluster map."},
     {"block_write_retries_total", "Block writes that were repeated."},

@@ -1,5 +1,6 @@
 #include "wal/write_back_queue.h"
 
+#include "block/write_relay.h"
 #include "runtime/combinators.h"
 #include "wal/block_io.h"
 
@@ -12,12 +13,23 @@ constexpr Duration kBatchInterval = 200ms;
 constexpr Duration kWriteBackDelayPerNode = 10ms;
 constexpr Duration kMaxWriteBackDelay = 4s;
 constexpr Duration kBatchTimeout = 1s;
+// More than this is worth its own call to each replica.
+constexpr size_t kMaxRelayedBlockCount = 32;
+constexpr size_t kMaxRelayedBlockSize = 4 * kKiB;
 
 // Tombstones are small, so a mass deletion would put thousands in a batch of `batch_bytes`, and
 // each receiver applies its part in one turn of its event loop.
 size_t GetBatchTombstoneCount(const cluster::ClusterMap& map) {
   constexpr size_t kTombstonesPerNode = 8;
   return std::clamp<size_t>(kTombstonesPerNode * map.nodes.size(), 64, 256);
+}
+
+// Whether the cluster is large, and `group` has no replica on this node.
+bool IsDelayedGroup(const cluster::Membership& membership, GroupId group) {
+  const cluster::ClusterMap& map = membership.GetMap();
+  return GetWriteBackDelay(map) >= 2 * kBatchInterval && group < map.groups.size() &&
+         std::ranges::count(map.groups[group].write_set, membership.GetNodeId(),
+                            &cluster::Replica::node) == 0;
 }
 
 }  // namespace
@@ -74,8 +86,9 @@ Task<> WriteBackQueue::RunBatches() {
     while (!is_batch_requested_ && loop.GetTime() < deadline) {
       co_await batch_condition_.WaitUntil(deadline);
     }
+    const bool is_urgent = is_batch_requested_;
     std::vector<Block> batch = TakeBatch();
-    if (!batch.empty()) membership_.GetScope().Spawn(WriteBatch(std::move(batch)));
+    if (!batch.empty()) membership_.GetScope().Spawn(WriteBatch(std::move(batch), is_urgent));
   }
 }
 
@@ -84,11 +97,7 @@ Task<> WriteBackQueue::RunBatches() {
 uint64_t WriteBackQueue::ChooseSkippedBatchCount(GroupId group) const {
   const cluster::ClusterMap& map = membership_.GetMap();
   const uint64_t max_count = (GetWriteBackDelay(map) / kBatchInterval) - 1;
-  if (max_count == 0 || group >= map.groups.size() ||
-      std::ranges::count(map.groups[group].write_set, membership_.GetNodeId(),
-                         &cluster::Replica::node) > 0) {
-    return 0;
-  }
+  if (!IsDelayedGroup(membership_, group)) return 0;
   return max_count - (membership_.GetLoop().GenerateRandom() % ((max_count / 2) + 1));
 }
 
@@ -114,13 +123,31 @@ std::vector<Block> WriteBackQueue::TakeBatch() {
   return batch;
 }
 
-Task<> WriteBackQueue::WriteBatch(std::vector<Block> batch) {
-  std::set<GroupId> groups;
-  for (const Block& block : batch) groups.insert(groups.end(), GetGroupId(block.range.first));
-  if (co_await RunWithTimeout(WriteAndRemove(std::move(batch), store::Durability::kDeferred),
-                              kBatchTimeout)) {
-    co_return;
+std::optional<NodeId> WriteBackQueue::ChooseRelay(const Block& block) const {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  const GroupId group = GetGroupId(block.range.first);
+  if (map.feature_level < block::RelayBlocksRequest::kFeatureLevel || block.range.count != 1 ||
+      block.data.size() > kMaxRelayedBlockSize || !IsDelayedGroup(membership_, group) ||
+      !map.IsHealthy(group) || map.groups[group].has_slow_replica) {
+    return std::nullopt;
   }
+  return map.groups[group].GetPrimary();
+}
+
+Task<> WriteBackQueue::WriteBatch(std::vector<Block> batch, bool is_urgent) {
+  std::set<GroupId> groups;
+  std::map<std::optional<NodeId>, std::vector<Block>> blocks_by_relay;
+  for (Block& block : batch) {
+    groups.insert(groups.end(), GetGroupId(block.range.first));
+    blocks_by_relay[is_urgent ? std::nullopt : ChooseRelay(block)].push_back(std::move(block));
+  }
+  Duration timeout = kBatchTimeout;
+  std::vector<Task<>> writes;
+  for (auto& [relay, blocks] : blocks_by_relay) {
+    if (relay) timeout = kBatchTimeout + block::WriteRelay::kMaxDuration;
+    writes.push_back(WriteAndRemove(std::move(blocks), store::Durability::kDeferred, relay));
+  }
+  if (co_await RunWithTimeout(WhenAll(std::move(writes)), timeout)) co_return;
   for (const GroupId group : groups) {
     if (stalled_groups_.insert(group).second) {
       membership_.GetScope().Spawn(WriteStalledGroup(group));
@@ -155,11 +182,17 @@ Task<> WriteBackQueue::WriteStalledGroup(GroupId group) {
   }
 }
 
-Task<> WriteBackQueue::WriteAndRemove(std::vector<Block> blocks, store::Durability durability) {
+Task<> WriteBackQueue::WriteAndRemove(std::vector<Block> blocks, store::Durability durability,
+                                      std::optional<NodeId> relay) {
   std::vector<std::pair<BlockRange, Version>> written;
   written.reserve(blocks.size());
   for (const Block& block : blocks) written.emplace_back(block.range, block.version);
-  co_await WriteInBatches(client_, std::move(blocks), durability);
+  bool is_home = false;
+  if (relay && blocks.size() <= kMaxRelayedBlockCount) {
+    block::RelayBlocksRequest request{blocks};
+    is_home = (co_await membership_.Call(*relay, std::move(request))).has_value();
+  }
+  if (!is_home) co_await WriteInBatches(client_, std::move(blocks), durability);
   for (const auto& [range, version] : written) blocks_.Remove(range, version);
   ++batch_count_;
   block_count_ += std::ssize(written);

@@ -34,11 +34,14 @@ class WriteBackQueue {
   Task<> RunBatches();
   uint64_t ChooseSkippedBatchCount(GroupId group) const;
   std::vector<Block> TakeBatch();
-  Task<> WriteBatch(std::vector<Block> batch);
+  // Returns the node that is to write `block` together with those of other logs, if any.
+  std::optional<NodeId> ChooseRelay(const Block& block) const;
+  Task<> WriteBatch(std::vector<Block> batch, bool is_urgent);
   // Returns when it has written some tombstones of `group` above `last_version`.
   Task<> WriteLaterTombstones(GroupId group, Version last_version);
   Task<> WriteStalledGroup(GroupId group);
-  Task<> WriteAndRemove(std::vector<Block> blocks, store::Durability durability);
+  Task<> WriteAndRemove(std::vector<Block> blocks, store::Durability durability,
+                        std::optional<NodeId> relay = std::nullopt);
 
   cluster::Membership& membership_;
   block::BlockClient& client_;

@@ -1,4 +1,5 @@
 #include "block/messages.h"
+#include "block/write_relay.h"
 #include "cache/peer_reader.h"
 #include "cluster/footprint.h"
 #include "cluster/protocol.h"
@@ -70,20 +71,20 @@ constexpr auto kRequestTypes = ListRequestTypes<
     cluster::ClusterStatusRequest, cluster::OperatorChangeRequest,
     cluster::ReachabilityProbeRequest, cluster::PublishEmptyReportRequest,
     cluster::CollectEmptyReportsRequest, block::WriteBlocksRequest, block::StageBlocksRequest,
-    block::ReadBlockRequest, block::ReadOrRedirectRequest, block::ScanBlocksRequest,
-    block::ReadCopyRequest, block::BeginSyncRequest, block::RefreshDigestsRequest,
-    block::ListDigestsRequest, block::ListRangesRequest, block::FetchBlocksRequest,
-    block::FetchSliceRequest, cache::ReadCachedSliceRequest, lock::StreamToClient::IncomingRequest,
-    lock::StreamToMaster::IncomingRequest, lock::ProbeRequest, lock::LockStatusRequest,
-    file_lock::AwaitClosesRequest, fs::IdleTimeRequest, fs::FlushFileRequest,
-    fs::RefreshInodeRequest, file_lock::UpdateRequest, file_lock::QueryRequest,
-    file_lock::ReportRequest, cluster::RegisterKeyRequest, security::FetchKeyringRequest,
-    security::ExchangeKeysRequest, security::TokenRegistrationRequest, fsck::ScanGroupRequest,
-    fsck::ScanRangesRequest, fsck::CompareReplicasRequest, fs::PendingWorkRequest,
-    usage::ScanUsageRequest, monitor::ActivityReportRequest, monitor::ClusterActivityRequest,
-    fsck::DiscardLostRangesRequest, fs::QueryTimeRequest, fs::SettleTimeRequest,
-    fs::EndEstimatesRequest, cluster::DeclareFootprintRequest,
-    cluster::ListFencedFootprintsRequest>();
+    block::RelayBlocksRequest, block::ReadBlockRequest, block::ReadOrRedirectRequest,
+    block::ScanBlocksRequest, block::ReadCopyRequest, block::BeginSyncRequest,
+    block::RefreshDigestsRequest, block::ListDigestsRequest, block::ListRangesRequest,
+    block::FetchBlocksRequest, block::FetchSliceRequest, cache::ReadCachedSliceRequest,
+    lock::StreamToClient::IncomingRequest, lock::StreamToMaster::IncomingRequest,
+    lock::ProbeRequest, lock::LockStatusRequest, file_lock::AwaitClosesRequest, fs::IdleTimeRequest,
+    fs::FlushFileRequest, fs::RefreshInodeRequest, file_lock::UpdateRequest,
+    file_lock::QueryRequest, file_lock::ReportRequest, cluster::RegisterKeyRequest,
+    security::FetchKeyringRequest, security::ExchangeKeysRequest,
+    security::TokenRegistrationRequest, fsck::ScanGroupRequest, fsck::ScanRangesRequest,
+    fsck::CompareReplicasRequest, fs::PendingWorkRequest, usage::ScanUsageRequest,
+    monitor::ActivityReportRequest, monitor::ClusterActivityRequest, fsck::DiscardLostRangesRequest,
+    fs::QueryTimeRequest, fs::SettleTimeRequest, fs::EndEstimatesRequest,
+    cluster::DeclareFootprintRequest, cluster::ListFencedFootprintsRequest>();
 
 rpc::HelloFrame GenerateHello(FuzzInput& input) {
   const Buffer message = input.ReadIndex(2) == 0
