@@ -43,6 +43,11 @@ def move_without_refresh(source, target):
     source.rename(target)
 
 
+@pytest.fixture(params=[os.rename, move_without_refresh], ids=["refresh", "no_refresh"])
+def move_directory(request):
+    return request.param
+
+
 def count_aliases(cluster):
     return cluster.get_metrics(0)["fuse_directory_aliases_total"]
 
@@ -53,12 +58,12 @@ def count_aliases(cluster):
                          ids=["rename_lock", "old_parent_lock"])
 @pytest.mark.parametrize("starts_inside", [False, True], ids=["from_parent", "from_inside"])
 def test_lookup_succeeds_while_kernel_lock_is_held(shared_cluster, trees, statement,
-                                                   starts_inside):
+                                                   starts_inside, move_directory):
     local, peer = trees
     inode = (local / "draft/shot").stat().st_ino
     with (open_directory(local / "draft/shot") as shot, open_directory(local / "review") as review,
           StarvedCaller(f"os.chdir({str(local)!r})") as caller):
-        move_without_refresh(peer / "draft/shot", peer / "review/shot")
+        move_directory(peer / "draft/shot", peer / "review/shot")
         assert cache_name(local / "draft/notes") and cache_name(local / "final/notes")
         caller.start_call(statement, shared_cluster, [1, 2], 0.5)
         path, start = ("../../review/shot", shot) if starts_inside else ("shot", review)
@@ -66,12 +71,13 @@ def test_lookup_succeeds_while_kernel_lock_is_held(shared_cluster, trees, statem
         assert os.stat("shot/frames/1", dir_fd=review).st_size == 0
 
 
-def test_uncontended_lookup_moves_working_directory(shared_cluster, trees, monkeypatch):
+def test_uncontended_lookup_moves_working_directory(shared_cluster, trees, monkeypatch,
+                                                    move_directory):
     local, peer = trees
     alias_count = count_aliases(shared_cluster)
     with monkeypatch.context() as patch:
         patch.chdir(local / "draft/shot/frames")
-        move_without_refresh(peer / "draft/shot", peer / "review/shot")
+        move_directory(peer / "draft/shot", peer / "review/shot")
         for delay in (0, 0, FULL_TIMEOUT_AGE):
             time.sleep(delay)
             assert (local / "review/shot").is_dir()
@@ -79,20 +85,20 @@ def test_uncontended_lookup_moves_working_directory(shared_cluster, trees, monke
     assert count_aliases(shared_cluster) == alias_count
 
 
-def test_rename_with_two_moved_operands(trees):
+def test_rename_with_two_moved_operands(trees, move_directory):
     local, peer = trees
     with open_directory(local / "draft/shot"), open_directory(local / "draft/other"):
-        move_without_refresh(peer / "draft/shot", peer / "review/shot")
-        move_without_refresh(peer / "draft/other", peer / "final/other")
+        move_directory(peer / "draft/shot", peer / "review/shot")
+        move_directory(peer / "draft/other", peer / "final/other")
         (local / "review/shot").rename(local / "final/other")
     assert [os.listdir(root / "final/other/frames") for root in trees] == [["1"]] * 2
 
 
-def test_directory_that_peer_has_moved_below_its_child(trees):
+def test_directory_that_peer_has_moved_below_its_child(trees, move_directory):
     local, peer = trees
     with open_directory(local / "draft/shot") as shot:
-        move_without_refresh(peer / "draft/shot", peer / "shot")
-        move_without_refresh(peer / "draft", peer / "shot/draft")
+        move_directory(peer / "draft/shot", peer / "shot")
+        move_directory(peer / "draft", peer / "shot/draft")
         assert os.stat("draft/notes", dir_fd=shot).st_size == 0
 
 
@@ -156,12 +162,12 @@ def test_calls_that_race_with_moves_on_both_nodes(directories):
 
 @requires_root
 @pytest.mark.parametrize("target", ["final/shot", "draft/shot"])
-def test_rename_of_directory_that_peer_has_moved(directories, target):
+def test_rename_of_directory_that_peer_has_moved(directories, target, move_directory):
     local, peer, _ = directories
     for name in ("draft/shot/frames", "review", "final"):
         (local / name).mkdir(parents=True)
     with open(local / "draft/shot/frames/1", "w"):  # Pins the kernel's entry of the directory.
-        move_without_refresh(peer / "draft/shot", peer / "review/shot")
+        move_directory(peer / "draft/shot", peer / "review/shot")
         (local / "review/shot").rename(local / target)
         assert [os.listdir(root / target / "frames") for root in (local, peer)] == [["1"]] * 2
 
@@ -190,14 +196,15 @@ def test_rename_within_parent_after_estale_needs_no_write_permission(directories
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the kernel locks each alias separately")
-def test_flock_excludes_local_process_after_failed_rmdir_of_moved_directory(directories):
+def test_flock_excludes_local_process_after_failed_rmdir_of_moved_directory(directories,
+                                                                            move_directory):
     local, peer, _ = directories
     for name in ("job/frames", "done"):
         (peer / name).mkdir(parents=True)
     with contextlib.ExitStack() as stack:
         stack.callback(os.close, holder := os.open(local / "job", os.O_RDONLY))
         fcntl.flock(holder, fcntl.LOCK_EX)
-        move_without_refresh(peer / "job", peer / "done/job")
+        move_directory(peer / "job", peer / "done/job")
         with pytest.raises(OSError, match="not empty"):
             (local / "done/job").rmdir()
         stack.callback(os.close, contender := os.open(local / "done/job", os.O_RDONLY))
