@@ -18,7 +18,8 @@ constexpr Duration kPathWalkTime = 20ms;
 constexpr Duration kRequestIntervalPerNode = 250ms;
 constexpr Duration kQueryRetryInterval = 50ms;
 // After this many queries of a settled time, a node asks for S, under which it can cache the time.
-constexpr uint8_t kMaxSettledAnswerCount = 8;
+// The grant, the load of the time and the later release cost as many calls.
+constexpr uint8_t kMaxSettledAnswerCount = 3;
 // After a settling, a node waits this long before it asks for S for another reason. A slow node
 // thus stays without S, for which a writer would have to wait.
 constexpr Duration kUpgradeDelay = 2s;
@@ -265,7 +266,8 @@ Task<Result<std::optional<QueriedTime>>> QueryDirectoryTime(Session& session,
     co_return QueriedTime{request_time};
   }
   state.is_unsettled = false;
-  if (++state.settled_answer_count % kMaxSettledAnswerCount == 0) {
+  if (++state.settled_answer_count == kMaxSettledAnswerCount) {
+    state.settled_answer_count = 0;
     session.locks.RequestUpgrade(directory.number, lock::kModeS);
   }
   co_return QueriedTime{response->time, response->version};
