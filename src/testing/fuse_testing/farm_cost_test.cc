@@ -184,6 +184,28 @@ TEST_P(FarmCostTest, BurstWithMarkersAndPolling) {
   EXPECT_LE(CountCallsAtBusiestNode(call_counts), 48 * node_count_);
 }
 
+// One node deletes a sequence that another has written and a third has read, without a listing.
+TEST_P(FarmCostTest, UnlinksOfSequence) {
+  constexpr int kFrameCount = 48;
+  ShareDirectory("/job", 0, 1);
+  const auto format_path = [](int frame) { return fmt::format("job/beauty.{:04}.exr", 5 * frame); };
+  for (int frame = 0; frame < kFrameCount; ++frame) {
+    Call(0, &PathClient::WriteFile, "/" + format_path(frame), "frame");
+    Call(1, &PathClient::ReadFile, "/" + format_path(frame));
+  }
+  RunFor(5s);
+  std::vector<int64_t> round_trip_counts;
+  RunOnNodes([&](ModelProcess& process, size_t index) -> Task<Result<>> {
+    for (int frame = 0; index == 2 && frame < kFrameCount; ++frame) {
+      const Duration start_time = GetSimulator().GetTime();
+      CO_TRY(co_await process.RemoveName(format_path(frame)));
+      round_trip_counts.push_back(CountRoundTripsSince(start_time));
+    }
+    co_return {};
+  });
+  EXPECT_EQ(GetMedian(round_trip_counts), 1);
+}
+
 // The last node loses power and returns, while the others publish.
 TEST_P(FarmCostTest, FailureAndReturn) {
   const size_t failed_index = GetParam() - 1;
@@ -207,6 +229,45 @@ TEST_P(FarmCostTest, FailureAndReturn) {
   EXPECT_LE(CountCallsAtBusiestNode(call_counts), 200 + (8 * node_count_));
 }
 
+class LargeFarmCostTest : public FarmCostTest {};
+
+// Each node publishes into one directory. A node loses power with relayed blocks in its memory, and
+// another after the logs have been trimmed.
+TEST_P(LargeFarmCostTest, PrimariesWriteBucketsHome) {
+  constexpr int kFileCount = 8;
+  ShareDirectory("/job", 0, 1);
+  const auto publish_files = [&](std::string_view prefix) {
+    RunOnNodes([&](ModelProcess& process, size_t index) -> Task<Result<>> {
+      for (int count = 0; count < kFileCount; ++count) {
+        const std::string path = fmt::format("job/{}.{}.{}", prefix, index, count);
+        std::ignore = CO_TRY(co_await PublishFile(process, path, 1, ""));
+      }
+      co_return {};
+    });
+  };
+  const std::string write_metric = "rpc_method_20_requests_total";
+  const int64_t write_count = SumMetric(write_metric);
+  publish_files("first");
+  RunFor(5s);
+  EXPECT_GE(SumMetric("block_relayed_blocks_total"), kFileCount * node_count_ * 9 / 10);
+  // One for each log record, and the rest for inodes, checkpoints and relayed batches.
+  EXPECT_LE(SumMetric(write_metric) - write_count, 5 * kFileCount * node_count_ / 2);
+
+  publish_files("second");
+  size_t relay_index = GetParam() - 1;
+  const auto count_requests = [&] {
+    return GetMetric(relay_index, "rpc_method_44_requests_total");
+  };
+  while (count_requests() < kFileCount) --relay_index;
+  const int64_t request_count = count_requests();
+  ASSERT_TRUE(WaitUntil([&] { return count_requests() > request_count; }));
+  KillAndRecover(relay_index, /*observer=*/0);
+  RunFor(10s);
+  KillAndRecover(relay_index - 1, /*observer=*/0);
+  EXPECT_EQ(std::ssize(Call(0, &PathClient::ListDirectory, "/job")), 2 * kFileCount * node_count_);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, LargeFarmCostTest, testing::Values(64));
 INSTANTIATE_TEST_SUITE_P(NodeCounts, FarmCostTest, testing::Values(16, 64));
 
 }  // namespace

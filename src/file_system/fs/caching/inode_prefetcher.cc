@@ -5,6 +5,7 @@
 #include "fs/files/file_read.h"
 #include "fs/names/directory.h"
 #include "fs/names/listing.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
@@ -45,6 +46,22 @@ Task<> PrefetchName(Session& session, InodeNumber parent, std::string name, bool
   } else {
     std::ignore = co_await FindEntry(session, *directory, name);
   }
+}
+
+// Also takes the bucket lock that an unlink needs. Returns 0 unless `name` is a regular file.
+Task<InodeNumber> FindFileForUnlink(Session& session, InodeNumber parent, std::string name) {
+  const std::optional<LockedInode> directory =
+      TryLockInode(session, {parent, lock::kModeIX, lock::kModeX});
+  if (!directory || name.size() > kMaxNameLength) co_return 0;
+  Result<lock::LockPin> pin;
+  if (directory->GetInode().IsStriped() && !directory->HasRights(lock::kWrite)) {
+    const BlockNumber bucket = GetBucketNumber(directory->GetInode(), name);
+    pin = co_await LockBucket(session, *directory->cached, bucket);
+    if (!pin) co_return 0;
+  }
+  const std::optional<StoredEntry> entry =
+      (co_await FindEntry(session, *directory, name)).value_or(std::nullopt);
+  co_return entry&& S_ISREG(entry->type) ? entry->inode : 0;
 }
 
 }  // namespace
@@ -138,12 +155,29 @@ void InodePrefetcher::RecordOpen(InodeNumber directory, InodeNumber file) {
   }
 }
 
-void InodePrefetcher::RecordUnlink(InodeNumber directory, InodeNumber file) {
-  Listing* listing = TouchListing(directory);
-  if (listing == nullptr) return;
-  listing->is_being_deleted = true;
-  // The kernel may have answered the lookup from its cache.
-  RecordLookup(directory, file, S_IFREG);
+void InodePrefetcher::RecordUnlink(InodeNumber directory, InodeNumber file, std::string_view name) {
+  if (Listing* listing = TouchListing(directory)) {
+    listing->is_being_deleted = true;
+    // The kernel may have answered the lookup from its cache.
+    RecordLookup(directory, file, S_IFREG);
+    if (listing->files.current_order != nullptr) return;
+  }
+  std::vector<std::string> names =
+      sequence_removals_.RecordUnlink(directory, name, session_.loop.GetTime());
+  if (names.empty()) return;
+  session_.membership.GetScope().Spawn(PrefetchForUnlinks(directory, std::move(names)));
+}
+
+// The frames of one writer have one master, so their requests are sent together.
+Task<> InodePrefetcher::PrefetchForUnlinks(InodeNumber directory, std::vector<std::string> names) {
+  std::vector<Task<InodeNumber>> lookups;
+  lookups.reserve(names.size());
+  for (std::string& name : names) {
+    lookups.push_back(FindFileForUnlink(session_, directory, std::move(name)));
+  }
+  for (const InodeNumber file : co_await WhenAll(std::move(lookups))) {
+    if (file != 0) PrefetchLock({file, lock::kModeX | lock::kOpen, lock::kDelete});
+  }
 }
 
 void InodePrefetcher::PrefetchForUnlink(InodeNumber file) {

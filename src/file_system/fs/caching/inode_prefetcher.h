@@ -5,6 +5,7 @@
 #include <span>
 
 #include "fs/caching/rename_predictor.h"
+#include "fs/caching/sequence_removal_predictor.h"
 #include "fs/caching/traversal.h"
 #include "lock/lock_client.h"
 
@@ -28,8 +29,9 @@ class InodePrefetcher {
   // Call when `file` is opened for reading. If the program opens the files that it looks up, also
   // prefetches the data of the next few.
   void RecordOpen(InodeNumber directory, InodeNumber file);
-  // Later prefetches in `directory` take the lock that an unlink needs.
-  void RecordUnlink(InodeNumber directory, InodeNumber file);
+  // Later prefetches in `directory` take the lock that an unlink needs. Without a listing, they
+  // follow the number in `name`.
+  void RecordUnlink(InodeNumber directory, InodeNumber file, std::string_view name);
   // Requests the lock that the unlink of `file` needs. The lookup before it waits only for S, so
   // the revokes of other nodes' locks overlap its reply and the kernel's next request.
   void PrefetchForUnlink(InodeNumber file);
@@ -83,6 +85,7 @@ class InodePrefetcher {
   // Returns the inodes to prefetch now.
   static std::span<const InodeNumber> ExtendWindow(Order& order);
   void PrefetchLock(lock::LockRequest request);
+  Task<> PrefetchForUnlinks(InodeNumber directory, std::vector<std::string> names);
 
   Session& session_;
   const size_t max_entry_count_;
@@ -90,6 +93,7 @@ class InodePrefetcher {
   std::list<Listing> listings_;  // The most recently used first.
   boost::unordered_flat_map<InodeNumber, std::list<Listing>::iterator> listings_by_directory_;
   RenamePredictor renames_;
+  SequenceRemovalPredictor sequence_removals_;
   int64_t& prefetch_count_;
 };
 

@@ -83,7 +83,7 @@ Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const
   CO_TRY(co_await CommitRemoval(session, parent, names, expects_directory, pending));
   const UnreturnedUnlink unlink(names.GetLocked(*pending.value).cached.get());
   if (!expects_directory) {
-    session.inode_prefetcher.RecordUnlink(parent, *pending.value);
+    session.inode_prefetcher.RecordUnlink(parent, *pending.value, name);
     session.tree_prefetcher.RecordUnlink(parent);
   }
   co_await session.log.WaitUntilDurable(pending.sequence);
