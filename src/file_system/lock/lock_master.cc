@@ -4,6 +4,7 @@
 #include <map>
 #include <numeric>
 
+#include "block/write_relay.h"
 #include "lock/group_master.h"
 #include "lock/report_collection.h"
 #include "lock/table_handover.h"
@@ -157,6 +158,7 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
   const LockMasterOptions options_;
   int64_t& lock_count_;
   std::unique_ptr<block::BlockClient> block_client_;
+  block::WriteRelay write_relay_{membership_, *block_client_};
   SharedScans scans_;
   ClientSessions sessions_;
   GroupMasters groups_;

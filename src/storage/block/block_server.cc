@@ -3,7 +3,6 @@
 #include "block/disk_server.h"
 #include "block/recent_blocks.h"
 #include "block/sync_source.h"
-#include "block/write_relay.h"
 #include "runtime/bulk_work.h"
 
 namespace wutong::block {
@@ -18,8 +17,7 @@ class BlockServerImpl final : public BlockServer {
                   BlockServerOptions options)
       : membership_(membership),
         disks_(membership, disks, options),
-        recent_blocks_(options.metadata_cache_bytes),
-        relay_(membership) {
+        recent_blocks_(options.metadata_cache_bytes) {
     membership.Serve<WriteBlocksRequest>(
         [this](rpc::CallHeader header, WriteBlocksRequest request) {
           return HandleWrite(header.sender, std::move(request));
@@ -240,7 +238,6 @@ class BlockServerImpl final : public BlockServer {
   cluster::Membership& membership_;
   DiskServers disks_;
   RecentBlocks recent_blocks_;  // Those that the lock master has read.
-  WriteRelay relay_;
   std::function<std::optional<Block>(BlockNumber)> copy_source_;
   HotBlockTracker hot_blocks_;
   int64_t& redirect_count_ = GetMetric("block_redirects_total");

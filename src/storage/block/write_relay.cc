@@ -14,8 +14,8 @@ Task<> WaitForEvent(Event& event) { co_await event.Wait(); }
 
 }  // namespace
 
-WriteRelay::WriteRelay(cluster::Membership& membership)
-    : membership_(membership), client_(CreateBlockClient(membership)) {
+WriteRelay::WriteRelay(cluster::Membership& membership, BlockClient& client)
+    : membership_(membership), client_(client) {
   membership.Serve<RelayBlocksRequest>([this](rpc::CallHeader, RelayBlocksRequest request) {
     return HandleRequest(std::move(request));
   });
@@ -54,7 +54,7 @@ Task<> WriteRelay::WriteBatch(std::shared_ptr<Batch> batch) {
   const size_t block_count = blocks.size();
   membership_.GetLoop().GetMetrics().GetValue("block_relayed_blocks_total") += std::ssize(blocks);
   std::optional<Result<Epoch>> result = co_await RunWithTimeout(
-      client_->Write(std::move(blocks), {.durability = store::Durability::kDeferred}),
+      client_.Write(std::move(blocks), {.durability = store::Durability::kDeferred}),
       kMaxDuration - kBatchInterval);
   batch->result = result ? *std::move(result)
                          : MakeError(ErrorCode::kUnavailable,

@@ -25,7 +25,7 @@ class WriteRelay {
   // The longest time from a request to its response.
   static constexpr Duration kMaxDuration = 1500ms;
 
-  explicit WriteRelay(cluster::Membership& membership);
+  WriteRelay(cluster::Membership& membership, BlockClient& client);
 
  private:
   struct Batch {
@@ -40,7 +40,7 @@ class WriteRelay {
   Task<> WriteBatch(std::shared_ptr<Batch> batch);
 
   cluster::Membership& membership_;
-  std::unique_ptr<BlockClient> client_;
+  BlockClient& client_;
   std::shared_ptr<Batch> open_batch_;
 };
 
