@@ -7,11 +7,11 @@ On 400 machines, packets and connections were the largest cost.
 | --- | --- |
 | Attach the request to the bucket's release, and the acknowledgement to a later lock response | On paper: a node calls one master every 1 to 3 s, so the acknowledgement would often come after the write-back delay, or need its own call. It saves about 0.2 calls more, and ties the log to the lock layer. |
 | A longer write-back delay | On paper: it lengthens each recovery and each change of a master. |
-| One call to the primary, which batches all logs for 300 ms | Chosen. |
+| One call to the primary, which batches all logs | Chosen. |
 
 A relayed block is durable in its log, so writing it after its author's fence equals the replay. The relay gives up after 1.5 s, and a replica refuses versions below the horizon as before.
 
-Counts per file, with 100 nodes on four cores of a loaded machine; 16,000 files, each then read by the next node. One run each.
+Counts per file, with 100 nodes on four cores of a loaded machine; 16,000 files, each then read by the next node. One run each, with batches of 300 ms.
 
 | | 0.1.0 | Before | With the relay |
 | --- | --- | --- | --- |
@@ -21,7 +21,7 @@ Counts per file, with 100 nodes on four cores of a loaded machine; 16,000 files,
 | Probes | 0.03 | 0.25 | 0.64 |
 
 **Wrong guesses.** Flushes did not fall: 3.1 of them are for log records, and deferred writes already shared those. The probes rose, because a call that waits 300 ms looked unanswered at a heartbeat.
-The relay therefore depends on the rule that a probe needs a pending call at two heartbeats.
+A batch now lasts 50 ms, in which a stripe of a burst on 400 nodes gets about ten buckets.
 
 ## What else the profile has
 

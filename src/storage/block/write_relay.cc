@@ -6,7 +6,7 @@
 namespace wutong::block {
 namespace {
 
-constexpr Duration kBatchInterval = 300ms;
+constexpr Duration kBatchInterval = 50ms;  // A call that waits much longer starts a probe.
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kBlockOverheadBytes = 1 * kKiB;
 
