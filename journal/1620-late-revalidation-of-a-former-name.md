@@ -25,3 +25,9 @@ The earlier rule, `MayReturnToEarlierName`, covers only a reply that is unapplie
 | No timeout for such a name, if the lookup was read within 1 s after the move was applied | Chosen. It also covers a local `rename` that a peer undoes. |
 
 It assumes that a thread sends its revalidation within 1 s after it has found the entry. A longer delay matters only if the directory also leaves and regains its name meanwhile.
+
+## A rename onto an ancestor
+
+`rename("d/a", "d")` once gave `EISDIR` instead of `ENOTEMPTY` in `test_random_operations.py`. A call that may have no retry left gives each lookup of the removed name a private alias,
+so the source's parent and the target were two entries, and the kernel missed that one contains the other. An earlier `ESTALE` of the thread reproduces it every time.
+The target now gets the node of that ancestor. Which event had used up the retry in that run was not traced.

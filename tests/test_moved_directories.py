@@ -195,6 +195,19 @@ def test_rename_within_parent_after_estale_needs_no_write_permission(directories
     assert os.listdir(peer / parent) == ["a"]
 
 
+@pytest.mark.parametrize("source", ["d/file", "d/e/file"])
+def test_rename_onto_ancestor_after_estale_gives_enotempty(directories, source):
+    local, peer, _ = directories
+    (peer / source).parent.mkdir(parents=True)
+    (peer / source).touch()
+    (peer / "removed").touch()
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, removed := os.open(local / "removed", os.O_PATH))
+        (peer / "removed").unlink()
+        wait_until(lambda: get_errno(os.fstat, removed) == errno.ESTALE)
+        assert get_errno(os.rename, local / source, local / "d") == errno.ENOTEMPTY
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="the kernel locks each alias separately")
 def test_flock_excludes_local_process_after_failed_rmdir_of_moved_directory(directories,
                                                                             move_directory):

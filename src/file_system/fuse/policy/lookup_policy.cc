@@ -150,7 +150,15 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
   if (is_directory && !is_guarded) decision.kind = PlaceDirectory(thread, lookup, placement, now);
   if (decision.kind == Kind::kNeedsSystemCall) return decision;
 
-  const bool is_private = lookup.needs_private_alias && decision.kind >= Kind::kPresent;
+  bool is_private = lookup.needs_private_alias && decision.kind >= Kind::kPresent;
+  // The kernel refuses a rename onto an ancestor of its source only if both are one entry.
+  for (const FuseNodeId ancestor :
+       nodes_.ListPathNodes(is_private && has_source ? thread.lookup_parent : FuseNodeId::kNone)) {
+    if (nodes_.ResolveNode(ancestor) == inode && nodes_.FindParent(ancestor) == lookup.key.parent) {
+      decision = {Kind::kPresent, ancestor};
+      is_private = false;
+    }
+  }
   if (is_private) decision.kind = Kind::kNewAlias;
   const bool may_complete_move = std::exchange(thread.has_started_move, false) && is_repeated;
   if (decision.kind == Kind::kPresent || decision.kind == Kind::kMoveAttempt) {
