@@ -12,11 +12,18 @@ class UnavailableLog {
   // The first three nodes are the controllers, and none of them is lost.
   static constexpr size_t kReader = 0;
 
-  explicit UnavailableLog(size_t min_disk_count = 0)
+  explicit UnavailableLog(size_t min_disk_count = 0, bool changes_term = false)
       : farm_({.node_count = 12,
                .node = {.file_system = {.stripe_count = 2}},
                .footprint_min_disk_count = min_disk_count}) {
     farm_.RunFor(2s);
+    if (changes_term) {
+      const size_t controller = farm_.FindActiveController().value();
+      farm_.KillAndRecover(controller, /*observer=*/3);
+      farm_.StartNode(controller);
+      CHECK(farm_.WaitUntilHealthy());
+      farm_.RunFor(35s);
+    }
     peer_ = farm_.FindActiveController() == 1 ? 2 : 1;
     for (victim_ = 3;; ++victim_) {
       const Incarnation incarnation = farm_.GetMembership(victim_).GetIncarnation();
@@ -91,8 +98,8 @@ class UnavailableLog {
   int directory_count_ = 0;
 };
 
-bool CanPublishInOtherDirectory(size_t min_disk_count) {
-  UnavailableLog scenario(min_disk_count);
+bool CanPublishInOtherDirectory(size_t min_disk_count, bool changes_term = false) {
+  UnavailableLog scenario(min_disk_count, changes_term);
   FaultTestFarm& farm = scenario.GetFarm();
   const std::string own_path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
   const std::string other_path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
@@ -110,6 +117,27 @@ bool CanPublishInOtherDirectory(size_t min_disk_count) {
 TEST(FootprintTest, UnavailableLogBlocksNoOtherDirectory) {
   EXPECT_TRUE(CanPublishInOtherDirectory(/*min_disk_count=*/0));
   EXPECT_FALSE(CanPublishInOtherDirectory(/*min_disk_count=*/SIZE_MAX));
+}
+
+TEST(FootprintTest, NewControllerLearnsFootprints) {
+  EXPECT_TRUE(CanPublishInOtherDirectory(/*min_disk_count=*/0, /*changes_term=*/true));
+}
+
+TEST(FootprintTest, UnusedEntryExpires) {
+  for (const Duration idle_time : {1min, 11min}) {
+    UnavailableLog scenario;
+    FaultTestFarm& farm = scenario.GetFarm();
+    const std::string path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
+    farm.Call(scenario.GetVictim(), &PathClient::WriteFile, path + ".part", "");
+    farm.Call(scenario.GetPeer(), &PathClient::Unlink, path + ".part");
+    // Takes back any lock that the victim has cached.
+    farm.Call(scenario.GetPeer(), &PathClient::WriteFile, path, "");
+    farm.Call(scenario.GetPeer(), &PathClient::Unlink, path);
+    farm.RunFor(idle_time);
+    scenario.CutPower();
+    const auto read = farm.StartCall(UnavailableLog::kReader, &PathClient::ReadFile, path);
+    EXPECT_EQ(scenario.ReturnsSoon(read), idle_time == 11min);
+  }
 }
 
 // The victim writes a file just before the power loss. If that is acknowledged, a peer must read
