@@ -12,8 +12,9 @@ class UnavailableLog {
   // The first three nodes are the controllers, and none of them is lost.
   static constexpr size_t kReader = 0;
 
-  explicit UnavailableLog(size_t min_disk_count = 0, bool changes_term = false)
-      : farm_({.node_count = 12,
+  explicit UnavailableLog(size_t min_disk_count = 0, bool changes_term = false, uint64_t seed = 1)
+      : farm_({.seed = seed,
+               .node_count = 12,
                .node = {.file_system = {.stripe_count = 2}},
                .footprint_min_disk_count = min_disk_count}) {
     farm_.RunFor(2s);
@@ -142,8 +143,8 @@ TEST(FootprintTest, UnusedEntryExpires) {
 
 // The victim writes a file just before the power loss. If that is acknowledged, a peer must read
 // it.
-bool ReadsAcknowledgedFile(bool reaches_controller) {
-  UnavailableLog scenario;
+bool ReadsAcknowledgedFile(bool reaches_controller, uint64_t seed) {
+  UnavailableLog scenario(/*min_disk_count=*/0, /*changes_term=*/false, seed);
   FaultTestFarm& farm = scenario.GetFarm();
   const size_t victim = scenario.GetVictim();
   // So that the victim needs nothing else from the controller's node.
@@ -168,14 +169,22 @@ bool ReadsAcknowledgedFile(bool reaches_controller) {
   return farm.WaitForCall(read) == "frame" || !is_acknowledged;
 }
 
+// With one seed in twenty, the read waits even without a rule.
+bool ReadsAcknowledgedFiles(bool reaches_controller) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    if (!ReadsAcknowledgedFile(reaches_controller, seed)) return false;
+  }
+  return true;
+}
+
 TEST(FootprintTest, PeerWaitsForLoggedEntry) {
   ExpectRuleIsNeeded("footprint_blocks_ranges",
-                     [] { return ReadsAcknowledgedFile(/*reaches_controller=*/true); });
+                     [] { return ReadsAcknowledgedFiles(/*reaches_controller=*/true); });
 }
 
 TEST(FootprintTest, RecordWaitsForDeclaration) {
   ExpectRuleIsNeeded("footprint_before_record",
-                     [] { return ReadsAcknowledgedFile(/*reaches_controller=*/false); });
+                     [] { return ReadsAcknowledgedFiles(/*reaches_controller=*/false); });
 }
 
 TEST(FootprintTest, ListingWaitsForLoggedEntry) {
