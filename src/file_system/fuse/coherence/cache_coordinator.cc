@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fuse/policy/timeouts.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fuse {
 namespace {
@@ -515,7 +516,17 @@ Task<> CacheCoordinator::RunGracePeriod(std::vector<std::shared_ptr<bool>> end_f
   for (const ThreadId thread_id : co_await processes_.ListRunnableThreads()) {
     calls.push_back(policy_.calls.ObserveThread(thread_id, loop_.GetTime()));
   }
-  co_await WaitForCalls(std::move(calls));
+  const auto boost_starved_threads = [&]() -> Task<> {
+    while (true) {
+      co_await Sleep(kBoostDelay);
+      std::vector<ThreadId> starved_ids;
+      for (const CallPointer& call : calls) {
+        if (!call->IsApplied()) starved_ids.push_back(call->thread_id);
+      }
+      co_await processes_.BoostThreads(std::move(starved_ids));
+    }
+  };
+  co_await RunUntil(WaitForCalls(calls), boost_starved_threads());
   for (const std::shared_ptr<bool>& has_ended : end_flags) *has_ended = true;
 }
 
