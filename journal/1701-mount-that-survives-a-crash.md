@@ -32,6 +32,8 @@ The watchdog is the program that wrote the shared memory, so it converts that to
   The watchdog now answers FLUSH, and a failed handle's FLUSH needs no cluster. The price is that it reads all requests, so a killed caller waits too.
 - **A marker on the root** was to end the old process's `FUSE_NOTIFY_RETRIEVE` replies. With it no mount survived on Linux 7.3, probably because that refuses the notification for a directory. The watchdog reads until the queue is empty instead.
 - **The order of failing and invalidating.** An independent test of 69 kills twice saw `rmdir` or `rename` fail with `ECONNABORTED`, and the next `lstat` find the old name in the kernel's cache. The grants now end first.
+- **A job that exits without a `close`** cannot see an error. The campaign's parent then opens the file and calls `fsync`, which used to fail on the dead mount, and now succeeded for an empty file: 2 violations in 163,539 operations.
+  The next `fsync` of each file that had a writer now fails once.
 - **A worker of the killed node can wait for a page** whose READ is held, and then the process never exits. The watchdog fails held requests once a thread has been blocked for 20 ms.
   The same test saw 4 failed reads in 39 kills, all within 1 s of a start: the recovery itself had started a drop of pages that were already gone.
 
@@ -39,6 +41,23 @@ The watchdog is the program that wrote the shared memory, so it converts that to
 
 systemd starts the node after 1 s, and the node connects to the watchdog before it opens its disks. So 5 s leaves slack, and delays a call on a node that stays down by no more.
 Of 89 existing tests and reproductions that kill a node, four failed with it: three test the replacement of a dead mount, and now disable the wait. The fourth expects `ENOTCONN` from a `write` while the node is down, which the watchdog now gives.
+
+## Measurements
+
+`bench/failover.py` with 5 nodes on four cores of a busy shared machine, alternately. The longest publish on the other nodes, in ms:
+
+| Killed node | `crash_timeout_seconds = 5` | `0` |
+| --- | --- | --- |
+| Active controller | 83, 163 | 95, 97 |
+| Standby controller | 60, 69 | 120, 50 |
+| Storage node | 36, 42 | 43, 56 |
+
+The mirror's cost per publish was not measured. It adds no system call: each request has a second `iovec`, a copy of up to 640 bytes, and one insertion and removal in a hash table.
+
+## A hang during restarts that was not reproduced
+
+`test_close_during_restart_releases_lock` once stalled for good in a call on the one file that was closed during the preceding restart. About 1,300 restarts under that workload did not repeat it.
+That file's kernel inode had no record, so its `open` waited for a grace period over all threads of the machine, where other tests starve threads on purpose. This is a guess. Starved threads now get the node's priority.
 
 ## The code that restores views
 

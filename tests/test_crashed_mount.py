@@ -150,6 +150,17 @@ def test_started_reads_are_repeated_and_started_changes_are_not(cluster):
         assert lock_waiter.read_result() == "None"
 
 
+def test_fsync_reports_lost_write_of_exited_process(cluster):
+    path = cluster.mounts[2] / "frame"
+    path.touch()
+    with RemoteInterpreter(path) as writer:
+        assert writer.evaluate_expression("file.write(b'lost')") == "4"
+        cluster.kill_nodes(2)
+    cluster.start_node(2)
+    with open(path, "rb") as file:
+        assert [get_errno(os.fsync, file) for _ in range(2)] == [errno.EIO, 0]
+
+
 def test_close_needs_no_cluster(cluster):
     """Each command's child closes the descriptors that it has inherited."""
     with RemoteInterpreter(cluster.mounts[2] / "frame", "wb") as writer:

@@ -393,7 +393,9 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request, LockHolders& holders)
 Task<Result<>> FileHandlers::HandleSync(Request& request) {
   const fs::HandleId handle = request.arguments.ReadStruct<fuse_fsync_in>().fh;
   const HandleTable::FileCall file = handles_.BeginCall(handle);
+  const bool has_lost_writes = handles_.TakeCrashLoss(file->inode);
   CO_TRY(co_await FlushFile(*file, "fsync", context_.file_system.SyncFile(handle)));
+  if (has_lost_writes) co_return MakePosixError(EIO);
   request.SendReply();
   co_return Result<>{};
 }

@@ -37,6 +37,7 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
     file.watchdog_slot = context_.kernel.AddOpenFile(file.record->GetNode());
   file.needs_flush = file.mode.is_writable || is_created || (open_flags & O_TRUNC) != 0;
   if (file.needs_flush) {
+    crashed_inodes_.erase(file.inode);
     writers_.AddHandle(file.inode, opened.handle, FindOpenerProcess(opened.handle),
                        file.IsMappable());
   }

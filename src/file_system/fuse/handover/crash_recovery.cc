@@ -123,6 +123,7 @@ void RequestDispatcher::RecoverState(const SavedHandlers& saved,
   for (const SavedOpenFile& file : saved.open_files) {
     handles_.RestoreHandle(file);
     has_unreported_crash_ |= file.needs_flush;
+    if (file.needs_flush) handles_.RecordCrashLoss(file.inode);
     if (file.is_directory) continue;
     InodeRecord& record = *handles_.GetFile(file.handle).record;
     record.BeginPageDrop(/*includes_all_pages=*/true);
