@@ -70,6 +70,13 @@ class NamespaceCluster(LocalCluster):
                 add chain ip faults input {{ type filter hook input priority 0; }}
                 add rule ip faults input ip saddr {{ {hosts} }} meta length >= {min_size} drop""")
 
+    def add_input_rule(self, index, rule):
+        """Applies the nftables `rule` to packets from other machines, until `heal_network`."""
+        self._namespaces[index].run_command("nft", "-f", "-", input=f"""
+            add table ip faults
+            add chain ip faults input {{ type filter hook input priority 0; }}
+            add rule ip faults input iifname eth0 {rule}""")
+
     @contextlib.contextmanager
     def limit_receive_rates(self, bytes_per_second):
         """The queues are short, so that heartbeats are not late."""

@@ -15,7 +15,8 @@ from namespace_cluster import NamespaceCluster
 
 from .checker import find_violations
 from .client_processes import run_client, start_process, verify_tree
-from .faults import DISK_DAMAGE, FAULT_KINDS, RESTART_KINDS, draw_faults, inject_fault
+from .faults import (DEFAULT_KINDS, DISK_DAMAGE, FAULT_KINDS, RESTART_KINDS, draw_faults,
+                     inject_fault)
 from .history import Fault, load_faults, load_operations, save_faults
 from .recorded_load import RecordedLoad
 from .report import format_report
@@ -153,7 +154,7 @@ def parse_options():
     add_option("run trees record", "--seconds", type=float, default=240)
     add_option("run", "--seed", type=int, default=random.randrange(1 << 32),
                help="fixes the faults, but not their timing or the clients' choices")
-    add_option("run", "--faults", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS))
+    add_option("run", "--faults", nargs="+", choices=FAULT_KINDS, default=DEFAULT_KINDS)
     add_option("run", "--replica-count", type=int, choices=[2, 3], default=2)
     add_option("run", "--snapshots", action=argparse.BooleanOptionalAction, default=True,
                help="also take, read and delete snapshots")

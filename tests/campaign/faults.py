@@ -10,6 +10,7 @@ CONTROLLER_COUNT = 3  # The first nodes.
 SECTOR_SIZE = 4096
 CORRUPT_SECTOR_COUNT = 300
 CRASH_LOOP_LENGTH = 4
+DEMOTION_SECONDS = 5
 
 
 def list_other_nodes(cluster, nodes):
@@ -126,6 +127,20 @@ def cut_link(cluster, nodes, seconds):
     drop_packets(cluster, seconds, (nodes[:1], nodes[1:]))
 
 
+def starve_nodes(cluster, nodes, seconds):
+    """The nodes run for 50 of each 500 ms."""
+    for _ in range(round(2 * (DEMOTION_SECONDS + seconds))):
+        pause_nodes(cluster, nodes, 0.45)
+        time.sleep(0.05)
+
+
+def lose_packets(cluster, nodes, seconds):
+    for index in nodes:
+        cluster.add_input_rule(index, "numgen random mod 10 0 drop")
+    time.sleep(DEMOTION_SECONDS + seconds)
+    cluster.heal_network()
+
+
 # Name: the function, and the number of nodes that it hits (None for all).
 FAULT_KINDS = {
     "kill": (kill_nodes, 1), "pause": (pause_nodes, 1), "isolate": (isolate_nodes, 1),
@@ -136,7 +151,10 @@ FAULT_KINDS = {
     "kill_all": (kill_nodes, None), "pause_all": (pause_nodes, None),
     "crash_loop": (crash_repeatedly, 1), "reimage": (reimage_nodes, 1),
     "corrupt_disk": (erase_disk, 1), "fail_disk": (erase_disk, 1),
-    "restart": (restart_nodes, 1), "restart_all": (restart_nodes, None)}
+    "restart": (restart_nodes, 1), "restart_all": (restart_nodes, None),
+    "starve": (starve_nodes, 1), "lose_packets": (lose_packets, 1)}
+# A seed's faults depend on this list, so later kinds are drawn only if --faults names them.
+DEFAULT_KINDS = [kind for kind in FAULT_KINDS if kind not in ("starve", "lose_packets")]
 # The clients keep their descriptors, so these excuse no error on any node.
 RESTART_KINDS = ("restart", "restart_all")
 # These precede the fault of the same name, which replaces the disk. Until then no call may fail.

@@ -17,9 +17,11 @@ FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
   Random random(~seed);
   FarmOptions options{.seed = seed,
                       .node_count = random.SelectValue<size_t>({3, 3, 4, 4, 5, 6, 7})};
-  if (node_count != 0) options.node_count = node_count;
+  // Demotion needs five storage nodes.
+  const size_t extra_count = seed >= kFirstSlowNodeSeed && node_count == 0 ? 2 : 0;
+  options.node_count = node_count != 0 ? node_count : options.node_count + extra_count;
   if (random.GenerateBool()) {
-    options.diskless_node_count = random.GenerateIndex(options.node_count - 2);
+    options.diskless_node_count = random.GenerateIndex(options.node_count - extra_count - 2);
   }
   const std::optional<SustainedFault> fault = SelectSustainedFault(seed);
   if (fault ? fault == SustainedFault::kOutageOfFullCluster : random.GenerateBool(0.04)) {
@@ -154,8 +156,15 @@ SeedResult RunSeed(uint64_t seed, size_t node_count, bool takes_snapshots) {
                       std::back_inserter(violations));
   }
   std::ranges::copy(farm.GetLastCopyViolations(), std::inserter(violations, violations.begin()));
-  return {std::move(violations), workload.GetHistory().operations.size(),
-          farm.GetSimulator().GetTime(), farm.GetSimulator().GetTraceHash(), snapshots.has_value()};
+  size_t demotion_count = 0;
+  if (violations.empty()) {
+    for (const auto& [id, node] : farm.GetLatestMap().nodes) {
+      demotion_count += node.slowness.demotion_count;
+    }
+  }
+  return {std::move(violations),         workload.GetHistory().operations.size(),
+          farm.GetSimulator().GetTime(), farm.GetSimulator().GetTraceHash(),
+          snapshots.has_value(),         demotion_count};
 }
 
 std::string DescribeFailure(uint64_t seed, const SeedResult& result, size_t node_count) {

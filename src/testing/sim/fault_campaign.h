@@ -14,6 +14,7 @@ struct SeedResult {
   Duration simulated_time{};
   uint64_t trace_hash = 0;  // Equal for equal executions.
   bool has_snapshots = false;
+  size_t demotion_count = 0;
 };
 
 // Runs a random workload under random faults on a cluster with a random configuration. Once the

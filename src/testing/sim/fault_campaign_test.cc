@@ -66,6 +66,16 @@ TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesInDegradedCluster) {
   }
 }
 
+TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesWhileNodesAreDemoted) {
+  size_t demotion_count = 0;
+  for (uint64_t seed = kFirstSlowNodeSeed; seed < kFirstSlowNodeSeed + 15; ++seed) {
+    const SeedResult result = RunSeed(seed);
+    EXPECT_TRUE(result.violations.empty()) << DescribeFailure(seed, result);
+    demotion_count += result.demotion_count;
+  }
+  EXPECT_GT(demotion_count, 0);
+}
+
 TEST_F(FaultCampaignTest, FixedSeedsMakeProgressDuringSustainedFaults) {
   for (uint64_t seed = kFirstSustainedFaultSeed; seed < kFirstSustainedFaultSeed + 6; ++seed) {
     const SeedResult result = RunSeed(seed);

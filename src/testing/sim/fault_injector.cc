@@ -84,6 +84,9 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
         faults_.end(), 1 + (faults_.size() / 2),
         damages_pages ? &Self::DamageBesideAbsentReplica : &Self::RollBackDegradedConsensus);
   }
+  if (simulator_.GetSeed() >= kFirstSlowNodeSeed) {
+    faults_.insert(faults_.end(), faults_.size(), &Self::SlowDownNode);
+  }
   if (farm_.GetDiskSize() <= kSmallDiskSize) {
     faults_.insert(faults_.end(), faults_.size(), &Self::FillDisks);
   }

@@ -22,11 +22,13 @@ inline constexpr uint64_t kFirstLongFaultSeed = 100'000'000;
 inline constexpr uint64_t kFirstDegradedSeed = 200'000'000;
 // From this seed on, a seed has one fault, whose effects are checked while it lasts.
 inline constexpr uint64_t kFirstSustainedFaultSeed = 300'000'000;
+// From this seed on, faults overlap again. Half of them make a node slow enough to be demoted.
+inline constexpr uint64_t kFirstSlowNodeSeed = 400'000'000;
 
 enum class SustainedFault : uint8_t { kBlockedLinks, kDiskBacklog, kOutageOfFullCluster };
 
 inline std::optional<SustainedFault> SelectSustainedFault(uint64_t seed) {
-  if (seed < kFirstSustainedFaultSeed) return std::nullopt;
+  if (seed < kFirstSustainedFaultSeed || seed >= kFirstSlowNodeSeed) return std::nullopt;
   return static_cast<SustainedFault>(seed % 3);
 }
 
@@ -81,6 +83,8 @@ class FaultInjector {
   void DrainNode(size_t node);
   void ResetConnections(size_t node);
   void DelayNode(size_t node);
+  void SlowDownNode(size_t node);
+  void StarveNode(size_t node, Duration end_time);
   void DegradeNetwork(size_t node);
   void DelayFrames(size_t node);
   void SkewClock(size_t node);

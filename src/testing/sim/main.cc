@@ -27,6 +27,7 @@ struct Campaign {
   std::atomic<uint64_t> failure_count;
   std::atomic<uint64_t> operation_count;
   std::atomic<uint64_t> simulated_seconds;
+  std::atomic<uint64_t> demotion_count;
 };
 
 constexpr time_t kSeedCpuTimeoutSeconds = 120;
@@ -72,6 +73,7 @@ void RunSeeds(Campaign& campaign) {
     ++campaign.completed_count;
     campaign.operation_count += result.operation_count;
     campaign.simulated_seconds += result.simulated_time / 1s;
+    campaign.demotion_count += result.demotion_count;
     if (result.violations.empty()) continue;
     ++campaign.failure_count;
     fmt::print("{}", DescribeFailure(seed, result, campaign.node_count));
@@ -106,9 +108,11 @@ int RunProgram(int argument_count, char** arguments) {
   while (threads.size() < thread_count) threads.emplace_back(RunSeeds, std::ref(campaign));
   threads.clear();
   fmt::print(
-      "first_seed={} seed_count={} failure_count={} operation_count={} simulated_seconds={}\n",
+      "first_seed={} seed_count={} failure_count={} operation_count={} simulated_seconds={} "
+      "demotion_count={}\n",
       campaign.first_seed, campaign.completed_count.load(), campaign.failure_count.load(),
-      campaign.operation_count.load(), campaign.simulated_seconds.load());
+      campaign.operation_count.load(), campaign.simulated_seconds.load(),
+      campaign.demotion_count.load());
   return campaign.failure_count == 0 ? 0 : 1;
 }
 

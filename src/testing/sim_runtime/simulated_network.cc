@@ -358,6 +358,9 @@ Duration SimulatedNetwork::GenerateLatency(const SimulatedHost& source,
   if (random.GenerateBool(options_.spike_probability)) {
     latency += random.GenerateDuration(0ns, options_.max_spike_delay);
   }
+  if (destination.loss_probability_ > 0 && random.GenerateBool(destination.loss_probability_)) {
+    latency += options_.first_retransmission_timeout;
+  }
   return latency + source.extra_latency_ + destination.extra_latency_;
 }
 

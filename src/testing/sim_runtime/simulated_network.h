@@ -60,6 +60,8 @@ class SimulatedHost final : public Network {
   }
   // Adds `delay` to every frame to or from this host.
   void SetExtraLatency(Duration delay) { extra_latency_ = delay; }
+  // Each frame to this host is lost with `probability`, and then arrives with its retransmission.
+  void SetLossProbability(double probability) { loss_probability_ = probability; }
   // Caps what this host sends and receives; 0 means no cap. Connections share a cap equally.
   void SetBandwidth(uint64_t send_bytes_per_second, uint64_t receive_bytes_per_second) {
     uplink_.bytes_per_second = send_bytes_per_second;
@@ -87,6 +89,7 @@ class SimulatedHost final : public Network {
   ConnectFilter incoming_filter_ = ConnectFilter::kAccept;
   ConnectFilter outgoing_filter_ = ConnectFilter::kAccept;
   Duration extra_latency_{};
+  double loss_probability_ = 0;
   BandwidthLimit uplink_;
   BandwidthLimit downlink_;
   uint16_t next_free_port_ = 32768;

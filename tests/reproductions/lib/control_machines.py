@@ -117,18 +117,6 @@ class MachineCluster(NamespaceCluster):
             )
         wait_until(lambda: not any(map(is_process_running, pids)), 20)
 
-    def add_input_rule(self, index, rule):
-        """Applies the nftables `rule` to packets from other machines, until `heal_network`."""
-        self._namespaces[index].run_command(
-            "nft",
-            "-f",
-            "-",
-            input=f"""
-            add table ip faults
-            add chain ip faults input {{ type filter hook input priority 0; }}
-            add rule ip faults input iifname eth0 {rule}""",
-        )
-
     def block_ports(self, index, ports):
         for field in ("dport", "sport"):
             self.add_input_rule(index, f"tcp {field} {{ {', '.join(map(str, ports))} }} drop")
