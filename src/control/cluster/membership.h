@@ -11,6 +11,7 @@
 #include "cluster/cluster_status.h"
 #include "cluster/empty_report.h"
 #include "cluster/map/map_change.h"
+#include "cluster/node_latencies.h"
 #include "cluster/version_clock.h"
 #include "rpc/rpc_endpoint.h"
 #include "runtime/sync.h"
@@ -24,6 +25,10 @@ class FootprintTracker;
 // it.
 template <typename Request>
 concept DependsOnlyOnIncarnations = Request::kDependsOnlyOnIncarnations;
+
+// The handler waits for no lock or timer, so a late response suggests a slow node or link.
+template <typename Request>
+concept IsAnsweredPromptly = Request::kIsAnsweredPromptly;
 
 // One incarnation of this node in the cluster: its map, its lease and its calls to peers.
 //
@@ -135,6 +140,10 @@ class Membership {
     bool has_response = false;
     bool has_failure = false;
     bool has_lost_connection = false;
+    bool has_slow_call = false;
+    uint32_t pending_bulk_call_count = 0;
+    bool is_bulk_stalled =
+        false;  // A call has waited since the last heartbeat, and none has ended.
   };
   struct Peer {
     const NodeRecord* record = nullptr;  // Null unless the node is live.
@@ -173,12 +182,16 @@ class Membership {
 
   class PendingCall {
    public:
-    PendingCall(std::vector<Peer>& peers, NodeId node) : peers_(peers), node_(node) {
+    PendingCall(std::vector<Peer>& peers, NodeId node, bool is_bulk)
+        : peers_(peers), node_(node), is_bulk_(is_bulk) {
       ++GetActivity().pending_call_count;
+      GetActivity().pending_bulk_call_count += is_bulk;
     }
     PendingCall(const PendingCall&) = delete;
     ~PendingCall() {
       --GetActivity().pending_call_count;
+      GetActivity().pending_bulk_call_count -= is_bulk_;
+      if (is_bulk_) GetActivity().is_bulk_stalled = false;
       (has_response ? GetActivity().has_response : GetActivity().has_failure) = true;
     }
 
@@ -189,6 +202,7 @@ class Membership {
 
     std::vector<Peer>& peers_;
     NodeId node_;
+    bool is_bulk_;
   };
 
   template <typename Request>
@@ -235,7 +249,9 @@ rpc::ResponseTask<Request> Membership::CallPeer(NodeId node, Request request,
   }
   const Incarnation receiver = peers_[node].record->incarnation;
   const Address& address = *peers_[node].address;
-  PendingCall call(peers_, node);
+  PendingCall call(peers_, node, options.channel == rpc::Channel::kBulk);
+  const bool is_timed = IsAnsweredPromptly<Request> && options.channel == rpc::Channel::kForeground;
+  const TimePoint start_time = is_timed ? GetLoop().GetTime() : TimePoint();
   rpc::CallHeader header = MakeHeader(receiver);
   if constexpr (DependsOnlyOnIncarnations<Request>) {
     header.epoch = std::min(header.epoch, incarnation_epoch_);
@@ -245,6 +261,9 @@ rpc::ResponseTask<Request> Membership::CallPeer(NodeId node, Request request,
                                    response.error().code != ErrorCode::kTimeout);
   if (!call.has_response && rpc::IsConnectionLoss(response.error())) {
     peers_[node].activity.has_lost_connection = true;
+  }
+  if (is_timed && call.has_response && GetLoop().GetTime() - start_time >= kMinSlowDelay) {
+    peers_[node].activity.has_slow_call = true;
   }
   co_return response;
 }

@@ -17,6 +17,7 @@ struct NodeLatencies {
   Duration disk_latency{};   // Of its slowest disk; see LocalDisk::GetWriteLatency.
   // Of its last heartbeat. The cause can be this node or the controller.
   Duration heartbeat_delay{};
+  bool has_slow_calls = false;  // To several peers, in the last seconds.
 };
 
 }  // namespace wutong::cluster

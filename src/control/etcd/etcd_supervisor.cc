@@ -99,6 +99,16 @@ class EtcdSupervisor::Store final : public cluster::ConsensusStore {
       return CompareMembers(tls_files, voters, entry, majority).equal_count >= majority;
     });
   }
+  Task<> HandOverLeadership(bool is_forced) override {
+    co_await supervisor_.HandOverLeadership();
+    if (!is_forced) co_return;
+    const Result<EtcdMemberStatus> status = co_await RunBlocking(
+        [tls_files = supervisor_.tls_files_, address = supervisor_.options_.address] {
+          return EtcdClient(tls_files, {address}).GetMemberStatus();
+        });
+    // A leader hands over only to a member that has all its entries.
+    if (status && status->is_leader) supervisor_.KillLeader();
+  }
   void Abandon() override { supervisor_.is_store_obsolete_ = true; }
   size_t GetVoterCount() const override { return supervisor_.GetMemberCount(); }
 
@@ -405,15 +415,32 @@ Result<> EtcdSupervisor::StartProcess(const InitialCluster& cluster) {
     child.environment = {kEtcdEnvironment};
   }
   process_id_ = TRY(host::StartChildProcess(child));
+  (std::lock_guard(process_mutex_), is_process_running_ = true);
   return {};
 }
 
 // etcd is crash-safe, and its own shutdown waits seconds for peers that are stopping too.
 void EtcdSupervisor::KillProcess() {
   CHECK(process_id_ > 0);
+  (std::lock_guard(process_mutex_), is_process_running_ = false);
   kill(process_id_, options_.launcher_descriptor ? SIGTERM : SIGKILL);
   kill(process_id_, SIGCONT);  // A stopped launcher would not handle SIGTERM.
   waitpid(process_id_, nullptr, 0);
+}
+
+std::optional<int> EtcdSupervisor::ReapProcess() {
+  const std::lock_guard lock(process_mutex_);
+  int status = 0;
+  if (waitpid(process_id_, &status, WNOHANG) == 0) return std::nullopt;
+  is_process_running_ = false;
+  return status;
+}
+
+void EtcdSupervisor::KillLeader() {
+  const std::lock_guard lock(process_mutex_);
+  if (!is_process_running_) return;
+  Log(LogLevel::kWarning, "restarting etcd, whose leadership did not move to another member");
+  kill(process_id_, SIGKILL);  // The launcher's child dies with it.
 }
 
 Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::stop_token& stop) {
@@ -433,9 +460,9 @@ Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::sto
   int exclusion_count = 0;
   std::optional<std::string> last_term_value;
   do {
-    if (int status = 0; waitpid(process_id_, &status, WNOHANG) != 0) {
+    if (const std::optional<int> status = ReapProcess()) {
       has_just_voted_ = IsVoting();
-      return MakeError(ErrorCode::kUnavailable, "it exited with wait status {}; see {:?}", status,
+      return MakeError(ErrorCode::kUnavailable, "it exited with wait status {}; see {:?}", *status,
                        directory_.GetLogPath().string());
     }
     if (const Result<bool> has_changed = UpdateAuthorities(); !has_changed) {

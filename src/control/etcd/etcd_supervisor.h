@@ -86,6 +86,10 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   Result<bool> UpdateAuthorities();
   Result<> StartProcess(const InitialCluster& cluster);
   void KillProcess();
+  // Returns the wait status if the process has exited.
+  std::optional<int> ReapProcess();
+  // RunMember then restarts the member. Any thread may call it.
+  void KillLeader();
   Result<> RunMember(const InitialCluster& cluster, const std::stop_token& stop);
   // Fails with kConflict if a quorum does not list this member.
   Result<> RefreshMembership(EtcdClient& own_member);
@@ -125,6 +129,8 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   std::atomic<cluster::VoterState> state_ = cluster::VoterState::kJoining;
   std::atomic<TimePoint> last_listed_time_{};
   std::atomic<pid_t> process_id_ = 0;
+  std::mutex process_mutex_;         // For the next.
+  bool is_process_running_ = false;  // Or a zombie, so that no other process can have its id.
   std::atomic<bool> is_data_trusted_ =
       false;  // Applies to the next start, unless there is a quorum.
   std::atomic<bool> is_stop_record_sufficient_ = false;

@@ -200,6 +200,10 @@ cluster::JoinOptions Node::MakeJoinOptions() {
           .is_controller = controller_ != nullptr,
           .is_ephemeral = options_.is_ephemeral,
           .is_voting = environment_.is_voting,
+          .avoid_leadership =
+              [this](bool drops_large_packets) {
+                if (controller_) controller_->AvoidLeadership(drops_large_packets);
+              },
           .unverified_nodes = environment_.unverified_nodes,
           .connects_in_advance = options_.connects_in_advance,
           .disks = &disk_manager_.GetDisks(),

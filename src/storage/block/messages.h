@@ -19,6 +19,7 @@ struct WriteBlocksResponse {
 
 struct WriteBlocksRequest {
   static constexpr rpc::MethodId kMethod = 20;
+  static constexpr bool kIsAnsweredPromptly = true;
   using Response = WriteBlocksResponse;
 
   void CountFencedRequest(Metrics& metrics) const {
@@ -41,12 +42,14 @@ struct WriteBlocksRequest {
 
 struct StageBlocksRequest {
   static constexpr rpc::MethodId kMethod = 21;
+  static constexpr bool kIsAnsweredPromptly = true;
   using Response = WriteBlocksResponse;
   std::vector<Block> blocks;
 };
 
 struct ReadBlockRequest {
   static constexpr rpc::MethodId kMethod = 22;
+  static constexpr bool kIsAnsweredPromptly = true;
   using Response = Block;
   BlockSlice slice;
 };

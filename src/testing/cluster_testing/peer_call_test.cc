@@ -211,6 +211,18 @@ TEST_P(PeerCallTest, EvictsNodeThatDropsLargePacketsWithinSixSeconds) {
   EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{1});
 }
 
+TEST_P(PeerCallTest, EvictsNodeThatDropsLargePacketsAndAnswersSmallCallsWithinSixSeconds) {
+  StartTraffic();
+  for (const size_t peer : {0, 2, 3}) StartBulkCalls(peer, {ids_[1]});
+  simulator_.RunFor(1s);
+  for (const size_t peer : {0, 2, 3}) {
+    simulator_.GetNetwork().LimitFrameSize(cluster_.GetMachine(1).GetNetwork(),
+                                           cluster_.GetMachine(peer).GetNetwork(), 1400);
+  }
+  simulator_.RunFor(5500ms);
+  EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{1});
+}
+
 // An open bug. KeepsSlowNodeWhoseConnectionsAreReset forbids the eviction that would end the call.
 TEST_P(PeerCallTest, SlowLinkDelaysCallByUnderSixSeconds) {
   cluster_.GetMachine(1).GetNetwork().SetBandwidth(256 * kKiB, 256 * kKiB);
@@ -219,6 +231,16 @@ TEST_P(PeerCallTest, SlowLinkDelaysCallByUnderSixSeconds) {
   std::ignore = cluster_.RunTask(
       0, cluster_.GetMembership(0).Call(ids_[1], request, {rpc::Channel::kBulk, 1min}));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(simulator_.GetTime() - start_time, 6s), "start_time");
+}
+
+TEST_P(PeerCallTest, EvictsOnlyCallerIfItDropsLargePacketsToEveryNode) {
+  for (size_t peer = 1; peer < cluster_.GetNodeCount(); ++peer) {
+    simulator_.GetNetwork().LimitFrameSize(cluster_.GetMachine(0).GetNetwork(),
+                                           cluster_.GetMachine(peer).GetNetwork(), 1400);
+  }
+  StartBulkCalls(0, {ids_[1]});
+  simulator_.RunFor(5500ms);
+  EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{0});
 }
 
 TEST_P(PeerCallTest, EvictsFaultyCallerInsteadOfEachPeerInTurn) {
@@ -351,6 +373,14 @@ TEST_P(PeerCallTest, KeepsBusyNodes) {
   StartTraffic(/*delay=*/20s);
   simulator_.RunFor(1min);
   EXPECT_TRUE(ListFencedNodes().empty());
+}
+
+TEST_P(PeerCallTest, OpensNoConnectionToBusyNodes) {
+  StartTraffic(/*delay=*/20s);
+  simulator_.RunFor(100ms);
+  const auto connection_count = cluster_.SumMetric(rpc::kAcceptedConnectionsMetric);
+  simulator_.RunFor(10s);
+  EXPECT_EQ(cluster_.SumMetric(rpc::kAcceptedConnectionsMetric), connection_count);
 }
 
 TEST_P(PeerCallTest, KeepsNodesThatAreStarvedOfCpu) {

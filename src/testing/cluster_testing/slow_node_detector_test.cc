@@ -63,6 +63,16 @@ TEST(SlowNodeDetectorTest, SlowdownOfAllNodesDemotesAndFencesNobody) {
   EXPECT_GT(CountDemotionsDuringOverload(), 0);
 }
 
+TEST(SlowNodeDetectorTest, SlowestNodeOfCongestedClusterIsKept) {
+  SlowCluster cluster;
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
+    cluster.GetMachine(index).GetNetwork().SetExtraLatency(index == kSlowIndex ? 60ms : 10ms);
+  }
+  cluster.GetSimulator().RunFor(30s);
+  EXPECT_GT(cluster.SumMetric("node_latency_measurements_total"), 0);
+  EXPECT_EQ(cluster.CountDemotions(), 0);
+}
+
 TEST(SlowNodeDetectorTest, DemotesAtMostOneTenthOfStorageNodes) {
   SlowCluster cluster(20);
   for (const size_t index : {4, 5, 6}) cluster.SetDelayed(index, true);

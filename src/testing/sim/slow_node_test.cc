@@ -181,6 +181,34 @@ TEST_P(SlowNodeTest, ActiveControllerIsDemotedAndResigns) {
 INSTANTIATE_TEST_SUITE_P(Causes, SlowNodeTest,
                          testing::Values(SlowCause::kCpu, SlowCause::kNetwork, SlowCause::kDisk));
 
+bool AreLossyNodesDemotedInTime() {
+  return std::ranges::all_of(std::array<size_t, 5>{3, 4, 5, 6, kDisklessIndex}, [](size_t index) {
+    PublishingFarm farm(index);
+    farm.GetMachine(index).GetNetwork().SetLossProbability(0.1);
+    return farm.WaitUntil([&] { return farm.GetCause(index) == SlowCause::kNetwork; }, 8s);
+  });
+}
+
+TEST(LossyLinkTest, SlowCallsHaveNodeDemoted) { EXPECT_TRUE(AreLossyNodesDemotedInTime()); }
+
+TEST(WrongMtuTest, ActiveControllerResignsAndIsEvicted) {
+  PublishingFarm farm(std::nullopt);
+  const size_t victim = farm.GetVictim();
+  const Incarnation incarnation = farm.GetMembership(victim).GetIncarnation();
+  for (size_t peer = 0; peer < kNodeCount; ++peer) {
+    if (peer == victim) continue;
+    farm.GetSimulator().GetNetwork().LimitFrameSize(farm.GetMachine(victim).GetNetwork(),
+                                                    farm.GetMachine(peer).GetNetwork(), 1400);
+  }
+  farm.StartCall(victim, &PathClient::WriteFile, "/large", std::string(16 * kKiB, 'x'));
+  const Duration start_time = farm.GetSimulator().GetTime();
+  farm.RunFor(3s);
+  EXPECT_NE(farm.FindActiveController(), victim);
+  farm.RunFor(5s);
+  EXPECT_FALSE(farm.GetLatestMap().IsLive(incarnation));
+  EXPECT_LT(farm.GetLatency(start_time, 1), 6s);
+}
+
 bool IsDistantClientMasked() {
   PublishingFarm farm(kDisklessIndex);
   return MeasureSlowNode(farm, SlowCause::kNetwork) < kMaxMaskedLatency;

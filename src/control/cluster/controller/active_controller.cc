@@ -226,7 +226,9 @@ Task<ActiveController::TermEnd> ActiveController::Run(TimePoint earliest_resigna
     const Duration min_interval =
         std::min<Duration>(kMinRoundIntervalPerNode * draft_.nodes.size(), kRoundInterval);
     co_await Sleep(start_time + min_interval - loop_.GetTime());
-    if (!is_round_requested_) co_await round_requested_.WaitUntil(start_time + kRoundInterval);
+    if (is_round_requested_) continue;
+    co_await round_requested_.WaitUntil(
+        std::min(start_time + kRoundInterval, detector_.FindNextExpiryTime(start_time)));
   }
 }
 
@@ -576,7 +578,8 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
       .write_counters =
           request.disks.empty() ? DiskCounters() : disk_reports_.SelectCounters(first_uuid),
       .hold_time = loop_.GetTime() - arrival_time,
-      .requests_measurement = request.is_voting && slow_nodes_.AreHeartbeatsLate()};
+      .requests_measurement = (request.is_voting && slow_nodes_.AreHeartbeatsLate()) ||
+                              (request.latencies.has_slow_calls && slow_nodes_.AreSlowCallsRare())};
 }
 
 // Needs no check of the term: every epoch that it returns is committed.

@@ -43,6 +43,9 @@ class ConsensusStore {
   // Whether a majority of the voting members has, or has had, `entry`. Members can differ after
   // they were restored from backups. An `entry` with revision 0 stands for an absent key.
   virtual Task<bool> IsStoredByMajority(ConsensusEntry /*entry*/) { co_return true; }
+  // If this machine's member is the leader, asks another to take that role. If that fails and
+  // `is_forced`, the member restarts, so that the others elect a leader.
+  virtual Task<> HandOverLeadership(bool /*is_forced*/) { co_return; }
   // Reports that a takeover has replaced this store. This machine's member leaves it.
   virtual void Abandon() = 0;
   // The number of voting members, running or not, as of the last seconds; 0 if it is unknown.

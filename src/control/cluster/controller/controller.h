@@ -31,6 +31,9 @@ class Controller {
   // If this controller is active, releases its term, and competes again after 2 s. Returns within
   // about a second.
   virtual Task<> HandOver() = 0;
+  // For a node that is slow, or can send no large message: starts to move the store's leadership to
+  // another member, and in the latter case the term too.
+  virtual void AvoidLeadership(bool drops_large_packets) = 0;
   // Stops permanently. If this controller is active, a standby takes over without waiting for a
   // timeout. Returns within about a second. Call it after Membership::Leave.
   virtual Task<> Resign() = 0;

@@ -260,6 +260,20 @@ bool FailureDetector::DetectMassFailure(TimePoint now) {
   return now < mass_failure_end_;
 }
 
+// A shortened lease only lapses, unless the node's fault lasts.
+TimePoint FailureDetector::GetFenceDelayStart(const Member& member) {
+  return member.is_evicted || member.misses_renewals ? member.lease_start : member.last_renewal;
+}
+
+TimePoint FailureDetector::FindNextExpiryTime(TimePoint now) const {
+  TimePoint next_time = TimePoint::max();
+  for (const Member& member : members_ | std::views::values) {
+    const TimePoint time = GetFenceDelayStart(member) + kFenceDelay;
+    if (time > now) next_time = std::min(next_time, time);
+  }
+  return next_time;
+}
+
 std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) {
   if (now < earliest_fence_time_) return {};
   const bool is_mass_failure = DetectMassFailure(now);
@@ -270,10 +284,7 @@ std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) {
     Duration timeout = kFenceDelay;
     if (!IsRuleEnabled("fence_waits_for_lease")) timeout = kMaxHeartbeatGap;
     if (is_mass_failure && !member.is_evicted && !is_replaced) timeout += kMassFailureDelay;
-    // A shortened lease only lapses, unless the node's fault lasts.
-    const bool has_fault = member.is_evicted || member.misses_renewals;
-    const TimePoint start = has_fault ? member.lease_start : member.last_renewal;
-    if (now < start + timeout) continue;
+    if (now < GetFenceDelayStart(member) + timeout) continue;
     expired.push_back(incarnation);
     // A restart shows that the silence was a crash, from which no incarnation returns.
     if (is_replaced) mass_failure_end_ = now;

@@ -44,6 +44,8 @@ class FailureDetector {
   void EvictReportedNodes(const ClusterMap& map, TimePoint now);
   // Returns the incarnations to fence. Their leases have expired.
   std::vector<Incarnation> ListExpired(TimePoint now);
+  // The first time after `now` at which a lease and its margin end, or TimePoint::max().
+  TimePoint FindNextExpiryTime(TimePoint now) const;
 
   bool HasContact(Incarnation incarnation) const {
     return members_.at(incarnation).last_contact.has_value();
@@ -102,6 +104,7 @@ class FailureDetector {
   // Of the members that are not transient.
   size_t CountPermanentMembers(const std::function<bool(const Member&)>& is_counted = {}) const;
   // Returns whether fences wait for kMassFailureDelay.
+  static TimePoint GetFenceDelayStart(const Member& member);
   bool DetectMassFailure(TimePoint now);
   bool IsSteady(Incarnation incarnation, TimePoint now) const;
   std::vector<Report> ListReports(TimePoint now) const;

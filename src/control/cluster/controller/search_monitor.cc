@@ -7,6 +7,9 @@ namespace {
 constexpr Duration kMaxGap = 600ms;
 // A search starts within 1.6 s of the last renewal, so the term changes before the fence.
 constexpr Duration kMinSearchDuration = 700ms;
+// If the standby's own node misses the holder, the holder's side would probably miss the standby.
+// One that reaches both sides goes first.
+constexpr Duration kCutOffStandbyDelay = 250ms;
 // One failed link does not show which of its ends is faulty.
 constexpr size_t kMinSearchCount = 2;
 // If every controller misses some nodes, one must keep its term to fence them.
@@ -18,6 +21,8 @@ void SearchMonitor::BeginStandby() {
   registrations_ = {
       rpc_.Serve<HeartbeatRequest>(scope_,
                                    [this](rpc::CallHeader header, const HeartbeatRequest& request) {
+                                     if (header.sender != 0 && header.receiver == header.sender)
+                                       own_search_time_ = scope_.GetLoop().GetTime();
                                      return RefuseRequest<HeartbeatRequest>(
                                          {header.sender, request.renewal_count});
                                    }),
@@ -55,8 +60,10 @@ bool SearchMonitor::RecordCommit(uint64_t holder_id) {
   std::erase_if(searches_,
                 [now](const auto& entry) { return now - entry.second.last_time > kMaxGap; });
   lasting_searches_.clear();
+  const bool is_cut_off = own_search_time_ && now - *own_search_time_ <= kMaxGap;
+  const Duration min_duration = kMinSearchDuration + (is_cut_off ? kCutOffStandbyDelay : 0s);
   for (const auto& [id, search] : searches_) {
-    if (search.last_time >= std::max(search.first_time, steady_since_) + kMinSearchDuration) {
+    if (search.last_time >= std::max(search.first_time, steady_since_) + min_duration) {
       lasting_searches_.insert(id);
     }
   }

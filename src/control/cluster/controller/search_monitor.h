@@ -43,7 +43,8 @@ class SearchMonitor {
   std::set<SearchId> handled_searches_;
   TimePoint earliest_preemption_time_ = TimePoint::min();
   uint64_t holder_id_ = 0;
-  TimePoint steady_since_;  // The holder has committed without a gap since then.
+  std::optional<TimePoint> own_search_time_;  // Of the last heartbeat of this standby's node.
+  TimePoint steady_since_;                    // The holder has committed without a gap since then.
   TimePoint last_commit_time_;
   TaskScope scope_;
   std::vector<std::shared_ptr<void>> registrations_;

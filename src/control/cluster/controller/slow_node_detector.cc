@@ -13,7 +13,13 @@ constexpr uint32_t kSlowNodeFeatureLevel = 3;
 // Of the latency of the median storage node.
 constexpr int kSlowDiskFactor = 8;
 // In this time every other node sends a heartbeat, which shows whether it is slow too.
-constexpr Duration kConfirmationTime = 450ms;
+constexpr Duration kMinConfirmationTime = 450ms;
+// In a larger cluster, a demotion costs more, and a slow node delays a smaller share of the calls.
+constexpr Duration kConfirmationTimePerNode = 10ms;
+constexpr Duration kMaxConfirmationTime = 3s;
+// Of the heartbeat delay that a quarter of the storage nodes has.
+constexpr int kSlowDelayFactor = 8;
+constexpr size_t kMaxSlowCallerCount = 3;
 // A node is promoted once it has been fast for this long, doubling with each demotion.
 constexpr Duration kFirstPromotionDelay = 15s;
 constexpr uint32_t kMaxDoublingCount = 6;
@@ -56,10 +62,17 @@ bool SlowNodeDetector::AreHeartbeatsLate() const {
          }) >= 2;
 }
 
+bool SlowNodeDetector::AreSlowCallsRare() const {
+  return slow_caller_count_ <= kMaxSlowCallerCount && IsRuleEnabled("slow_calls_are_measured");
+}
+
 bool SlowNodeDetector::UpdateMarks(ClusterMap& map, TimePoint now) {
   std::erase_if(reports_, [&map](const auto& entry) {
     const auto node = map.nodes.find(entry.first);
     return node == map.nodes.end() || node->second.incarnation == 0;
+  });
+  slow_caller_count_ = std::ranges::count_if(reports_, [&map](const auto& entry) {
+    return entry.second.latencies.has_slow_calls && !map.nodes.at(entry.first).slowness.IsSlow();
   });
   const bool has_demoted = DemoteNodes(map, now);
   return PromoteNodes(map, now) || has_demoted;
@@ -79,10 +92,15 @@ bool SlowNodeDetector::DemoteNodes(ClusterMap& map, TimePoint now) {
   }
   if (storage_nodes.empty()) return false;
   std::vector<Duration> disk_latencies;
-  disk_latencies.reserve(storage_nodes.size());
+  std::vector<Duration> heartbeat_delays;
   for (const NodeId node : storage_nodes) {
     disk_latencies.push_back(reports_.at(node).latencies.disk_latency);
+    heartbeat_delays.push_back(reports_.at(node).latencies.heartbeat_delay);
   }
+  const auto usual_delay = heartbeat_delays.begin() + (std::ssize(heartbeat_delays) * 3 / 4);
+  std::ranges::nth_element(heartbeat_delays, usual_delay);
+  const Duration confirmation_time = std::clamp<Duration>(
+      kConfirmationTimePerNode * storage_nodes.size(), kMinConfirmationTime, kMaxConfirmationTime);
   const auto median = disk_latencies.begin() + std::ssize(disk_latencies) / 2;
   std::ranges::nth_element(disk_latencies, median);
 
@@ -103,8 +121,14 @@ bool SlowNodeDetector::DemoteNodes(ClusterMap& map, TimePoint now) {
     if (cause == SlowCause::kNone) continue;
     report.last_slow_time = report.time;
     NodeRecord& node = map.nodes.at(id);
-    if (node.slowness.IsSlow() || now < overload_end_ ||
-        report.time < report.high_since.value() + kConfirmationTime ||
+    // A slow controller can be what delays the heartbeats.
+    const bool is_usual =
+        cause != SlowCause::kDisk && !node.is_controller &&
+        IsRuleEnabled("overload_demotes_nobody") &&
+        std::max(report.latencies.loop_delay, report.latencies.network_delay) / kSlowDelayFactor <
+            *usual_delay;
+    if (node.slowness.IsSlow() || now < overload_end_ || is_usual ||
+        report.time < report.high_since.value() + confirmation_time ||
         (storage_nodes.contains(id) && demoted_count++ >= max_count)) {
       continue;
     }

@@ -20,6 +20,9 @@ class SlowNodeDetector {
   void RecordLatencies(NodeId node, const NodeLatencies& latencies, TimePoint now);
   // Whether the controller's own node may be what delays the heartbeats.
   bool AreHeartbeatsLate() const;
+  // Whether a node with slow calls should measure itself. If many have them, the cause is the
+  // cluster's load, to which their probes would add.
+  bool AreSlowCallsRare() const;
   // Demotes and promotes nodes. Returns whether it has changed `map`.
   bool UpdateMarks(ClusterMap& map, TimePoint now);
 
@@ -36,7 +39,8 @@ class SlowNodeDetector {
 
   TimePoint term_start_;
   std::map<NodeId, Report> reports_;
-  TimePoint overload_end_;  // Until then, high latencies may be those of the whole cluster.
+  size_t slow_caller_count_ = 0;  // In `reports_`, as of the last UpdateMarks.
+  TimePoint overload_end_;        // Until then, high latencies may be those of the whole cluster.
 };
 
 }  // namespace wutong::cluster

@@ -23,6 +23,9 @@ constexpr Duration kWatchRetryInterval = 250ms;
 constexpr Duration kWatchTimeout = WatchMapRequest::kMaxWait + 5s;
 constexpr Duration kRelayTimeout = 2s;
 constexpr int kConnectCountPerHeartbeat = 4;
+// In a congested network, all bulk calls stall. This bounds the checks of their paths that a node
+// starts, and those that it receives, in one heartbeat interval.
+constexpr size_t kMaxBulkCheckCount = 8;
 // By then the controller's value includes the write.
 constexpr Duration kRecentUtilizationLifetime = 3s;
 // Far below the jump of the tick at a restore.
@@ -348,6 +351,7 @@ void ClusterMember::ObserveTick(uint64_t tick) {
 Task<> ClusterMember::SendHeartbeats() {
   while (!fenced_.IsSet()) {
     ProbeStalledPeers();
+    AvoidLeadershipIfFaulty();
     RepublishEmptyReports();
     UpdateFootprintTracker();
     if (options_.connects_in_advance && HasLease()) ConnectToNextPeers();
@@ -396,9 +400,13 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
                                     rpc::Channel channel) {
   const Duration paused_time = GetPausedTime();
   const TimePoint send_time = loop_.GetTime();
+  const bool has_slow_calls = request.latencies.has_slow_calls;
   const TimePoint lease_start = send_time + paused_time;
-  const Result<HeartbeatResponse> response = co_await link_->CallOnce(
-      controller_index, MakeHeader(0), std::move(request), kLeaseDuration, channel);
+  // The receiver tells a standby that its own node is searching.
+  const bool is_local = link_->GetAddress(controller_index) == rpc_.GetAddress();
+  const Result<HeartbeatResponse> response =
+      co_await link_->CallOnce(controller_index, MakeHeader(is_local ? GetIncarnation() : 0),
+                               std::move(request), kLeaseDuration, channel);
   if (!response) {
     if (response.error().code == ErrorCode::kFenced) SetFenced();
     co_return;
@@ -408,7 +416,9 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
   const Duration hold_time =
       options_.is_controller ? std::min(response->hold_time, kRoundInterval) : response->hold_time;
   latency_monitor_.RecordHeartbeatDelay(loop_.GetTime() - send_time - hold_time);
-  if (response->requests_measurement) latency_monitor_.RequestMeasurement();
+  if (response->requests_measurement) {
+    latency_monitor_.RequestMeasurement(has_slow_calls);
+  }
   if (send_time > last_answered_time_) {
     last_answered_time_ = send_time;
     second_connection_time_ = send_time + kSecondConnectionDelay;
@@ -438,15 +448,37 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
   changed_.NotifyAll();
 }
 
+void ClusterMember::AvoidLeadershipIfFaulty() {
+  if (!options_.is_controller || !options_.avoid_leadership) return;
+  const bool drops_large_packets = peer_monitor_.DropsLargePackets();
+  // Two slow members would pass the leadership back and forth.
+  std::vector<NodeId> slow_controllers;
+  for (const auto& [id, node] : map_.nodes) {
+    if (node.is_controller && node.slowness.IsSlow()) slow_controllers.push_back(id);
+  }
+  if (drops_large_packets || slow_controllers == std::vector{GetNodeId()}) {
+    options_.avoid_leadership(drops_large_packets);
+  }
+}
+
 void ClusterMember::ProbeStalledPeers() {
+  ++heartbeat_count_;
+  const size_t check_period = 1 + (peers_.size() / kMaxBulkCheckCount);
   for (NodeId node = 0; node < peers_.size(); ++node) {
     PeerActivity& activity = peers_[node].activity;
     const bool has_response = std::exchange(activity.has_response, false);
     const bool has_failure = std::exchange(activity.has_failure, false);
     const bool has_lost_connection = std::exchange(activity.has_lost_connection, false);
+    const bool has_slow_call = std::exchange(activity.has_slow_call, false);
+    const bool is_bulk_stalled =
+        std::exchange(activity.is_bulk_stalled, activity.pending_bulk_call_count > 0);
     if (peers_[node].record == nullptr) continue;
-    if (has_lost_connection) peer_monitor_.CheckPath(node);
-    peer_monitor_.UpdatePeer(node, has_response, has_failure || activity.pending_call_count > 0);
+    if (has_slow_call) latency_monitor_.RecordSlowCall(node);
+    if (has_lost_connection ||
+        (is_bulk_stalled && (GetNodeId() + node + heartbeat_count_) % check_period == 0)) {
+      peer_monitor_.CheckPath(node);
+    }
+    peer_monitor_.UpdatePeer(node, has_response, has_failure, activity.pending_call_count > 0);
   }
 }
 

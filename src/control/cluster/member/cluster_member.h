@@ -91,6 +91,7 @@ class ClusterMember final : public Membership {
   Task<> SendHeartbeats();
   Task<> SendHeartbeat(size_t controller_index, HeartbeatRequest request, rpc::Channel channel);
   void ProbeStalledPeers();
+  void AvoidLeadershipIfFaulty();
   void ConnectToNextPeers();
   Duration GetPausedTime() const {
     return options_.get_paused_time ? options_.get_paused_time() : 0s;
@@ -114,6 +115,7 @@ class ClusterMember final : public Membership {
   FootprintTracker footprint_;
   RelayId footprint_relay_;  // As of its last refresh.
   uint64_t change_sequence_ = 0;
+  uint64_t heartbeat_count_ = 0;
   uint64_t connect_offset_ = 0;  // From this node's id to the last that ConnectToNextPeers visited.
   Condition changed_;
 

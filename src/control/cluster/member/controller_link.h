@@ -41,6 +41,7 @@ class ControllerLink {
   }
 
   size_t GetControllerCount() const { return addresses_.size(); }
+  const Address& GetAddress(size_t index) const { return addresses_[index]; }
   // The controller that answered last.
   size_t GetActiveIndex() const { return active_index_; }
   Task<> WaitForActiveChange() { co_await active_changed_.Wait(); }

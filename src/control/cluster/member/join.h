@@ -37,6 +37,8 @@ struct JoinOptions {
   // Whether the store's member has caught up and votes. Called for each heartbeat; unset means
   // always.
   std::function<bool()> is_voting;
+  // Optional. As Controller::AvoidLeadership; called for each heartbeat while its cause lasts.
+  std::function<void(bool drops_large_packets)> avoid_leadership;
   // Optional. As from ListUnverifiedNodes, when that member began to vote. Read for each request.
   const std::vector<std::string>* unverified_nodes = nullptr;
 

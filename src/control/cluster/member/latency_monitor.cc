@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kReferencePeerCount = 3;
 constexpr Duration kSampleInterval = 25ms;
 constexpr Duration kProbeTimeout = 500ms;
+// On a busy connection, later packets have a lost one retransmitted well before its timeout.
+constexpr Duration kMinLossDelay = 20ms;
 // A measurement without any slow sample ends after this many intervals.
 constexpr int kMinSampleCount = 12;
 // Long enough for three retransmissions on each path at a loss of 10%.
@@ -22,6 +24,7 @@ constexpr Duration kMaxMeasurementTime = 3s;
 constexpr Duration kMinPause = 250ms;
 constexpr Duration kMaxPause = 8s;
 constexpr Duration kPauseLifetime = 20s;
+constexpr Duration kSlowCallLifetime = 3s;
 static_assert(kMaxPause + kMaxMeasurementTime < kMaxLatencyAge);
 
 }  // namespace
@@ -34,9 +37,13 @@ class LatencyMonitor::DelaySeries {
     std::ranges::sort(highest_);
   }
   Duration GetRepeatedDelay() const { return highest_.front(); }
-  bool HasSlowSample() const { return highest_.back() >= kMinSlowDelay || is_waiting; }
+  const std::array<Duration, 3>& GetHighestSamples() const { return highest_; }
+  // Includes a probe that is overdue, and may become one.
+  bool HasSlowSample(TimePoint now) const {
+    return highest_.back() >= kMinSlowDelay || (probe_time && now - *probe_time > kSampleInterval);
+  }
 
-  bool is_waiting = false;  // For the first sample.
+  std::optional<TimePoint> probe_time;  // When the unanswered probe was sent.
 
  private:
   std::array<Duration, 3> highest_{};
@@ -53,7 +60,17 @@ void LatencyMonitor::RecordHeartbeatDelay(Duration delay) {
   if (delay >= kMinSlowDelay) RequestMeasurement();
 }
 
+void LatencyMonitor::RecordSlowCall(NodeId peer) {
+  const TimePoint now = scope_.GetLoop().GetTime();
+  if (map_.nodes.at(peer).slowness.IsSlow()) return;
+  if (std::exchange(last_slow_peer_, peer) != peer && now < slow_peer_expiry_time_) {
+    slow_calls_expiry_time_ = now + kSlowCallLifetime;
+  }
+  slow_peer_expiry_time_ = now + kSlowCallLifetime;
+}
+
 NodeLatencies LatencyMonitor::SampleLatencies() {
+  latencies_.has_slow_calls = scope_.GetLoop().GetTime() < slow_calls_expiry_time_;
   latencies_.disk_latency = 0s;
   for (const std::shared_ptr<LocalDisk>& disk : disks_.ListMapDisks()) {
     latencies_.disk_latency = std::max(latencies_.disk_latency, disk->GetWriteLatency());
@@ -67,7 +84,8 @@ NodeLatencies LatencyMonitor::SampleLatencies() {
   return latencies_;
 }
 
-void LatencyMonitor::RequestMeasurement() {
+void LatencyMonitor::RequestMeasurement(bool suspects_loss) {
+  suspects_loss_ |= suspects_loss;
   is_requested_ = true;
   requested_.NotifyAll();
 }
@@ -108,7 +126,16 @@ Task<> LatencyMonitor::MeasureDelays(std::vector<Address> peers) {
   EventLoop& loop = scope_.GetLoop();
   DelaySeries loop_delays;
   std::array<DelaySeries, kReferencePeerCount> round_trips;
-  const auto get_network_delay = [&round_trips] {
+  const bool suspects_loss = std::exchange(suspects_loss_, false);
+  const auto get_network_delay = [&] {
+    // Loss delays every path twice, and any of them three times for long. A pause is no loss.
+    DelaySeries all_paths;
+    bool has_loss = suspects_loss && !loop_delays.HasSlowSample(loop.GetTime());
+    for (const DelaySeries& series : round_trips) {
+      has_loss &= series.GetHighestSamples()[1] >= kMinLossDelay;
+      for (const Duration sample : series.GetHighestSamples()) all_paths.AddSample(sample);
+    }
+    if (has_loss) return all_paths.GetRepeatedDelay();
     return std::ranges::min(round_trips | std::views::transform(&DelaySeries::GetRepeatedDelay));
   };
   TaskScope probes(loop);
@@ -121,8 +148,11 @@ Task<> LatencyMonitor::MeasureDelays(std::vector<Address> peers) {
     co_await Sleep(kSampleInterval);
     loop_delays.AddSample(loop.GetTime() - due_time);
     if (std::max(loop_delays.GetRepeatedDelay(), get_network_delay()) >= kMinSlowDelay) break;
-    if (count >= kMinSampleCount && !loop_delays.HasSlowSample() &&
-        std::ranges::none_of(round_trips, &DelaySeries::HasSlowSample)) {
+    const auto is_slow = [&](const DelaySeries& series) {
+      return series.HasSlowSample(loop.GetTime());
+    };
+    if (count >= kMinSampleCount && !suspects_loss && !is_slow(loop_delays) &&
+        std::ranges::none_of(round_trips, is_slow)) {
       break;
     }
   }
@@ -133,12 +163,12 @@ Task<> LatencyMonitor::MeasureDelays(std::vector<Address> peers) {
 // On the foreground connection, whose delays are those of the peers' calls.
 Task<> LatencyMonitor::ProbePeer(Address address, DelaySeries& series) {
   const EventLoop& loop = scope_.GetLoop();
-  for (series.is_waiting = true;; co_await Sleep(kSampleInterval)) {
-    const TimePoint start_time = loop.GetTime();
+  for (;; co_await Sleep(kSampleInterval)) {
+    const TimePoint start_time = series.probe_time.emplace(loop.GetTime());
     std::ignore = co_await rpc_.Call(address, {}, ReachabilityProbeRequest{},
                                      {rpc::Channel::kForeground, kProbeTimeout});
     series.AddSample(loop.GetTime() - start_time);
-    series.is_waiting = false;
+    series.probe_time.reset();
   }
 }
 

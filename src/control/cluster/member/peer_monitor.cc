@@ -1,12 +1,13 @@
 #include "cluster/member/peer_monitor.h"
 
 #include "cluster/protocol.h"
-#include "runtime/sync.h"
+#include "runtime/combinators.h"
 
 namespace wutong::cluster {
 namespace {
 
 constexpr Duration kProbeRetryInterval = 100ms;
+constexpr Duration kForegroundProbeTime = 450ms;
 constexpr Duration kReportDuration = kEvictionReportAge + 2 * kHeartbeatInterval;
 // Exceeds a jumbo frame.
 constexpr size_t kLargeProbeSize = 10 * kKiB;
@@ -15,19 +16,22 @@ constexpr Duration kMinSuspiciousConnectDelay = 400ms;
 // Exceeds the time after which TCP repeats a lost SYN.
 constexpr Duration kMaxConnectDelay = 1200ms;
 constexpr size_t kReferencePeerCount = 3;
+constexpr size_t kPathReferenceCount = 2;
+// A probe of this size tells its receiver that the sender suspects their path.
+constexpr size_t kSuspectProbeSize = 1;
 // A path that answers a small probe in this time has no queue that could delay a large one by
 // more than the second.
 constexpr Duration kMaxIdleRoundTrip = 20ms;
 constexpr Duration kIdlePathReportDelay = 400ms;
 
-Task<Result<Buffer>> AnswerProbe(rpc::CallHeader /*header*/, ReachabilityProbeRequest request) {
+Task<Result<Buffer>> AnswerProbe(ReachabilityProbeRequest request) {
   co_return std::move(request.padding);
 }
 
-Task<bool> SendProbe(rpc::RpcEndpoint& rpc, Address address, rpc::Channel channel,
-                     size_t size = 0) {
+Task<bool> SendProbe(rpc::RpcEndpoint& rpc, Address address, rpc::Channel channel, size_t size = 0,
+                     rpc::CallHeader header = {}) {
   ReachabilityProbeRequest request{Buffer::CopyFrom(std::string(size, '\0'))};
-  co_return (co_await rpc.Call(address, {}, std::move(request), {channel, kLeaseDuration}))
+  co_return (co_await rpc.Call(address, header, std::move(request), {channel, kLeaseDuration}))
       .has_value();
 }
 
@@ -48,9 +52,20 @@ PeerMonitor::PeerMonitor(EventLoop& loop, rpc::RpcEndpoint& rpc, const ClusterMa
       map_(map),
       own_node_(own_node),
       scope_(loop),
-      registration_(rpc.Serve<ReachabilityProbeRequest>(scope_, AnswerProbe)) {}
+      registration_(rpc.Serve<ReachabilityProbeRequest>(
+          scope_, [this](rpc::CallHeader header, ReachabilityProbeRequest request) {
+            if (request.padding.size() == kSuspectProbeSize)
+              CheckReferencePaths(header.sender_node);
+            return AnswerProbe(std::move(request));
+          })) {}
 
-void PeerMonitor::UpdatePeer(NodeId node, bool has_response, bool has_unanswered_call) {
+void PeerMonitor::UpdatePeer(NodeId node, bool has_response, bool has_failure,
+                             bool has_pending_call) {
+  if (node >= had_pending_call_.size()) had_pending_call_.resize(node + 1);
+  const bool is_stalled =
+      !has_response && (has_failure || (has_pending_call && had_pending_call_[node]));
+  had_pending_call_[node] = has_pending_call;
+  const bool has_unanswered_call = has_failure || has_pending_call;
   if (probes_.empty() && !has_unanswered_call) return;
   const NodeRecord& record = map_.nodes.at(node);
   if (has_unanswered_call && rpc_.GetConnectDelay(record.address) >= kMinSuspiciousConnectDelay) {
@@ -60,32 +75,80 @@ void PeerMonitor::UpdatePeer(NodeId node, bool has_response, bool has_unanswered
     probe->second.is_peer_silent = !has_response;
     if (!probe->second.is_answered) return;
     probes_.erase(probe);
-    if (has_unanswered_call && !has_response) CheckPath(node);
-  } else if (has_unanswered_call && !has_response) {
+  } else if (is_stalled) {
     probes_.emplace(record.incarnation, Probe());
-    scope_.Spawn(ProbeUntilAnswered(record.incarnation, record.address));
+    scope_.Spawn(ProbeUntilAnswered(node, record.incarnation, record.address));
   }
 }
 
-Task<> PeerMonitor::ProbeUntilAnswered(Incarnation peer, Address address) {
-  while (map_.IsLive(peer) && !co_await SendProbe(rpc_, address, rpc::Channel::kControl)) {
+Task<bool> PeerMonitor::RepeatProbe(Incarnation peer, Address address, rpc::Channel channel) {
+  while (map_.IsLive(peer) && !co_await SendProbe(rpc_, address, channel)) {
     co_await Sleep(kProbeRetryInterval);
   }
-  if (map_.IsLive(peer)) probes_.at(peer).is_answered = true;
+  co_return map_.IsLive(peer);
+}
+
+// A busy peer answers on the foreground connection, and is spared the handshakes of all its
+// callers. If only another connection works, that one may be blocked by a large packet.
+Task<> PeerMonitor::ProbeUntilAnswered(NodeId node, Incarnation peer, Address address) {
+  const auto probe_other_connection = [&]() -> Task<> {
+    co_await Sleep(kForegroundProbeTime);
+    co_await RepeatProbe(peer, address, rpc::Channel::kControl);
+  };
+  const std::optional<bool> is_foreground_answered = co_await RunUntil(
+      RepeatProbe(peer, address, rpc::Channel::kForeground), probe_other_connection());
+  if (!map_.IsLive(peer)) co_return;
+  probes_.at(peer).is_answered = true;
+  if (!is_foreground_answered) CheckPath(node);
 }
 
 void PeerMonitor::CheckPath(NodeId node) {
-  const NodeRecord& record = map_.nodes.at(node);
-  if (path_report_times_.emplace(record.incarnation, TimePoint::max()).second) {
-    scope_.Spawn(ProbePathUntilAnswered(record.incarnation, record.address));
+  StartPathProbes(map_.nodes.at(node), /*is_suspect=*/true);
+  CheckReferencePaths(node);
+}
+
+void PeerMonitor::CheckReferencePaths(NodeId other_end) {
+  for (const NodeRecord* peer : ListPathReferences(other_end))
+    StartPathProbes(*peer, /*is_suspect=*/false);
+}
+
+void PeerMonitor::StartPathProbes(const NodeRecord& peer, bool is_suspect) {
+  if (path_report_times_.emplace(peer.incarnation, TimePoint::max()).second) {
+    scope_.Spawn(ProbePathUntilAnswered(peer.incarnation, peer.address, is_suspect));
   }
 }
 
-Task<> PeerMonitor::ProbePathUntilAnswered(Incarnation peer, Address address) {
+std::vector<const NodeRecord*> PeerMonitor::ListPathReferences(NodeId excluded) const {
+  std::vector<const NodeRecord*> peers;
+  const auto own = map_.nodes.find(own_node_);
+  if (own == map_.nodes.end()) return peers;
+  for (auto entry = own; peers.size() < kPathReferenceCount;) {
+    if (++entry == map_.nodes.end()) entry = map_.nodes.begin();
+    if (entry == own) break;
+    const NodeRecord& node = entry->second;
+    if (node.incarnation != 0 &&
+        (own->second.is_controller ? node.is_controller : entry->first != excluded)) {
+      peers.push_back(&node);
+    }
+  }
+  return peers;
+}
+
+bool PeerMonitor::DropsLargePackets() const {
+  const auto is_reported = [this](const NodeRecord* peer) {
+    const auto entry = path_report_times_.find(peer->incarnation);
+    return entry != path_report_times_.end() && entry->second <= scope_.GetLoop().GetTime();
+  };
+  return path_report_times_.size() >= kPathReferenceCount &&
+         std::ranges::count_if(ListPathReferences(own_node_), is_reported) == kPathReferenceCount;
+}
+
+Task<> PeerMonitor::ProbePathUntilAnswered(Incarnation peer, Address address, bool is_suspect) {
   for (; map_.IsLive(peer); co_await Sleep(kHeartbeatInterval)) {
     // A peer that answers nothing is left to UpdatePeer, and gets no large probes.
     const TimePoint start_time = scope_.GetLoop().GetTime();
-    if (!co_await SendProbe(rpc_, address, rpc::Channel::kPathProbe)) continue;
+    const size_t size = is_suspect ? kSuspectProbeSize : 0;
+    if (!co_await SendProbe(rpc_, address, rpc::Channel::kPathProbe, size, {own_node_})) continue;
     const TimePoint now = scope_.GetLoop().GetTime();
     TimePoint& report_time = path_report_times_.at(peer);
     report_time = std::min(
