@@ -81,11 +81,24 @@ Task<std::optional<FileLock>> FileLockClient::FindConflictingLock(BlockNumber in
 Task<> FileLockClient::ReleaseLocks(BlockNumber inode,
                                     std::function<bool(const FileLock&)> is_released) {
   const InodeCall locks = BeginCall(inode);
+  const auto ends_only_registration = [&] {
+    return std::ranges::any_of(locks->held, is_released) &&
+           std::ranges::all_of(locks->held, [&](const FileLock& lock) {
+             return !is_released(lock) || lock.range.first == kWriterLockOffset;
+           });
+  };
+  // The flush can wait for a release of the inode's lock, which needs the mutex to register the
+  // file's other writers.
+  const bool is_flushed = ends_only_registration();
+  if (is_flushed) co_await callbacks_.flush_file(inode);
   const Semaphore::Permit permit = co_await locks->mutex.Acquire();
+  const bool needs_flush = !is_flushed || !ends_only_registration();
   std::vector<FileLock> updated = locks->held;
-  if (std::erase_if(updated, is_released) > 0) {
-    co_await ReplaceLocks(*locks, std::move(updated), true);
-  }
+  if (std::erase_if(updated, is_released) == 0) co_return;
+  co_await ReplaceLocks(*locks, std::move(updated), needs_flush);
+  if (needs_flush) co_return;
+  locks->changed.NotifyAll();
+  co_await CallMaster(UpdateRequest{.inode = inode, .held = ListRanges(locks->held)});
 }
 
 void FileLockClient::ConfirmGrant(BlockNumber inode, uint64_t handle) {
