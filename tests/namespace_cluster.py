@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-from pathlib import Path
 
 import local_cluster
 from forced_stop import get_forced_stop_arguments
@@ -53,7 +52,7 @@ class NamespaceCluster(LocalCluster):
         def remove_mounts():
             for mount in self.mounts:
                 run_wutong("umount", mount, check=False)
-            return f"{self.directory}/" not in Path("/proc/self/mounts").read_text()
+            return f"{self.directory}/" not in local_cluster.read_mount_table()
 
         wait_until(remove_mounts)
         wait_until(lambda: not any(map(is_process_running, pids)))
