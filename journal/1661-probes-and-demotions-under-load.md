@@ -26,6 +26,9 @@ A peer whose loop is over 0.45 s late still gets a connection from each caller t
 A lost packet was expected to cost 200 ms, but the third-highest samples were 109 to 127 ms: other calls share the connection, and their packets have it retransmitted early.
 A measurement that slow calls have caused therefore pools the three paths, and needs only two samples of 20 ms on each.
 
+Four of four real runs then passed: p99 from 5 s on was 0.5 to 0.9 times normal instead of 2.3 to 13, and the longest publish 0.76 s.
+A starved active controller passed 8 of 8 runs, 7 of them before these changes, with a longest publish of 0.98 s; the 1.5 s of entry 1461 did not recur.
+
 A measurement also ended early while a probe was overdue, because only completed samples counted.
 
 ## False demotions

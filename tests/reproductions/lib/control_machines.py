@@ -15,7 +15,14 @@ import time
 import traceback
 from pathlib import Path
 
-from local_cluster import WUTONG, is_process_running, list_descendants, run_wutong, wait_until
+from local_cluster import (
+    WUTONG,
+    is_process_running,
+    list_descendants,
+    read_mount_table,
+    run_wutong,
+    wait_until,
+)
 from namespace_cluster import NamespaceCluster, get_host
 
 IS_CONTROL_RUN = "--control" in sys.argv[1:]
@@ -160,7 +167,7 @@ class MachineCluster(NamespaceCluster):
 
     def measure_write(self, index, timeout):
         """Returns the duration of a mkdir, write and close, or None after `timeout`."""
-        wait_until(lambda: f" {self.mounts[index]} " in Path("/proc/self/mounts").read_text(), 20)
+        wait_until(lambda: f" {self.mounts[index]} " in read_mount_table(), 20)
         start_time = time.monotonic()
         path = self.mounts[index] / f"probe{time.monotonic_ns()}"
         process = self.start_process(
