@@ -14,4 +14,6 @@ With 4 million blocks and as many changes, both were 1.18x, in 2.7 s. The heap o
 
 **Repairs stay unpaced.** With their listings paced too, one quota case of `RepairGetsLargerShareWithinLargerLatencyBound` had a p99 of 38x; I did not trace why. A repair copies all that it lists, so its copies pace it.
 
+**So do groups under 1 MiB.** After a restart of the cluster, the recoveries count as load. Paced groups then completed one by one, and `RestartedNodeReportsSeveralMergedGroupsPerRequest` failed with 80 reports for 80 groups.
+
 **Not built.** Pacing each index read inside the store would be finer, but a listing would then hold back the freeing of journal space while it waits for its turn.

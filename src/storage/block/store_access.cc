@@ -12,6 +12,8 @@ constexpr uint32_t kMaxSummaryCount = 4096;
 constexpr size_t kRowBytes = 256;
 // What one step of a listing typically reads.
 constexpr size_t kListingRequestBytes = 16 * kKiB;
+// A smaller group takes few reads. Such groups then complete together, and share their reports.
+constexpr uint64_t kMinPacedGroupBytes = kMiB;
 
 template <typename T>
 Task<T> RunListing(Task<T> listing, BackgroundThrottle* throttle) {
@@ -67,10 +69,18 @@ Task<Result<std::vector<store::RangeDigest>>> ListChildDigests(store::BlockStore
   co_return digests;
 }
 
+uint64_t GetGroupBytes(const store::BlockStore& store, GroupId group) {
+  for (const auto& [id, byte_count] : store.ListGroupUsage()) {
+    if (id == group) return byte_count;
+  }
+  return 0;
+}
+
 BackgroundThrottle* SelectListingThrottle(const ServerContext& server, SyncContext context) {
   const std::vector<cluster::GroupRecord>& groups = server.membership.GetMap().groups;
   const bool is_paced = context.kind == SyncKind::kResync && context.group < groups.size() &&
-                        !groups[context.group].is_under_repair;
+                        !groups[context.group].is_under_repair &&
+                        GetGroupBytes(server.store, context.group) >= kMinPacedGroupBytes;
   return is_paced ? server.throttle.get() : nullptr;
 }
 

@@ -23,7 +23,9 @@ Task<Result<std::vector<store::RangeDigest>>> ListChildDigests(store::BlockStore
                                                                std::vector<BlockRange> parents,
                                                                BackgroundThrottle* throttle);
 
-// Returns nullptr for a sync that is urgent. A repair copies all that it lists, which paces it.
+uint64_t GetGroupBytes(const store::BlockStore& store, GroupId group);
+
+// Returns nullptr for an urgent or small sync. A repair copies all that it lists, which paces it.
 BackgroundThrottle* SelectListingThrottle(const ServerContext& server, SyncContext context);
 
 // Reads as much of the `byte_count` bytes from the start of `slice` as one request of `throttle`

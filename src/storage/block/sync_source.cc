@@ -40,13 +40,6 @@ Result<> CheckLimit(std::string_view name, size_t value, size_t limit) {
   return MakeError(ErrorCode::kInvalidArgument, "{} is {}, above the limit {}", name, value, limit);
 }
 
-uint64_t GetGroupBytes(const store::BlockStore& store, GroupId group) {
-  for (const auto& [id, byte_count] : store.ListGroupUsage()) {
-    if (id == group) return byte_count;
-  }
-  return 0;
-}
-
 rpc::ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, BeginSyncRequest request) {
   const SyncContext context = request.context;
   CO_TRY(CheckContext(server, context));
