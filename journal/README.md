@@ -41,6 +41,9 @@ the [manual](../README.md#manual) describes the present.
 - [Speed against release 0.1.0](282-speed-against-the-release.md)
 - [Real-time priority while the CPUs are busy](1403-real-time-priority.md)
 - [A small durable write takes one flush](1404-one-flush-per-small-write.md)
+- [Durable writes of a busy node run in a helper process](1601-durable-writes-in-a-helper-process.md)
+- [A profile-guided build](1602-profile-guided-build.md)
+- [What limits the rate of publishes on one machine](1603-what-limits-a-publish.md)
 - [Round trips of a publish, an open and a job's start](1421-round-trips-of-a-publish.md)
 - [No work per epoch or per close in the size of the map](1422-work-per-epoch-and-per-close.md)
 - [The rest of the burst's loss](1423-the-rest-of-the-bursts-loss.md)
@@ -495,6 +498,7 @@ the [manual](../README.md#manual) describes the present.
 - [Sleeping workstations, and guests without a PTP clock](1223-sleep-and-paused-guests.md)
 - [A record whose attachment is gone stops the recovery](1341-record-without-attachment-stops-recovery.md)
 - [A write-back on a detached or covered mount dropped pinned pages](1402-write-back-on-a-detached-mount.md)
+- [A write-back broke the lease on a created file, and dropped its pages](1600-lease-on-a-created-and-mapped-file.md)
 
 ### Mapped files and the page cache
 

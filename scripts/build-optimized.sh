@@ -2,7 +2,9 @@
 # Usage: build-optimized.sh
 # Builds build-optimized/wutong with link-time and profile-guided optimization. The profile comes
 # from an instrumented build that runs the standard benchmark on six local nodes. They run as root,
-# through sudo if necessary. See journal/1602-profile-guided-build.md.
+# through sudo if necessary. The program saves 4 to 15% of the CPU time of a publish, so use it where
+# that matters. It is not the default, because CI does not test it. See
+# journal/1602-profile-guided-build.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
