@@ -554,8 +554,10 @@ TEST_F(RemovedDiskTest, SuppliesFileDataOfARangeThatStaysDamaged) {
   WriteBlocks();
   // No other disk has this block, so no digest matches that of the lost leaf.
   const Block lost_block = cluster_.MakeTextBlock(GetIndex(kDamagedIndex) + 1, "lost");
-  LoseLeafAndReturnRemovedDisk(
-      [&] { ASSERT_TRUE(cluster_.RunTask(0, cluster_.GetStore(0).Write({lost_block}, {}))); });
+  LoseLeafAndReturnRemovedDisk([&] {
+    cluster_.WaitForCopyOfRecentWrites();
+    ASSERT_TRUE(cluster_.RunTask(0, cluster_.GetStore(0).Write({lost_block}, {})));
+  });
   EXPECT_TRUE(IsCorrupt(cluster_.ReadBlock(GetBlockIndex(lost_block.range.first))));
   const GroupId group = cluster_.GetGroup();
   for (const size_t node : cluster_.ListReplicaIndexes(group)) {

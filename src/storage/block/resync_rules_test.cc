@@ -170,6 +170,7 @@ std::string WriteRecordDuringResync() {
   cluster.StartHealthy();
   const size_t target = cluster.GetSecondIndex();
   cluster.KillAndFence(target);
+  cluster.WaitForCopyOfRecentWrites();
   gate.Install(cluster.GetHooks(0), cluster.GetNumber(kFirstCommitRecordIndex));
   cluster.Start(target);
   CHECK(cluster.WaitUntil([&] { return gate.is_reached; }));

@@ -80,6 +80,14 @@ class BlockScenario : public BlockCluster {
   void LosePowerOfStorageNodes() {
     for (size_t index = 0; index < client_; ++index) LosePower(index);
   }
+  // Afterwards, no substitute lists or copies anything of the group.
+  void WaitForCopyOfRecentWrites() {
+    CHECK(WaitUntil([this] {
+      return std::ranges::none_of(GetLatestMap().groups[GetGroup()].write_set,
+                                  &cluster::Replica::NeedsRecentWrites);
+    }));
+  }
+
   void StartStorageNodesExcept(size_t absent_index) {
     for (size_t index = 0; index < client_; ++index) {
       if (index != absent_index) Start(index);
