@@ -33,3 +33,8 @@ The median node used 1.2 s of CPU time in a case, and its machine 5.7 s; most of
 
 Slow calls make their callers probe the node that is already saturated. There were also 26 demotions in 3 minutes, most just above the threshold of 100 ms.
 The only full stop, of 2 s, coincided with one; whether the demotion or the slow node caused it is not known.
+
+## Second run
+
+**Question.** Since the first run, probes use the existing connection, a demotion needs confirmation, and a stripe's primary writes the buckets of all writers home.
+Each change removes packets at the busiest of 400 machines, which one machine does not charge for. Do the counters fall, and does the rate follow?

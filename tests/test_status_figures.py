@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from http_client import send_request
 from local_cluster import run_wutong, wait_until
 
 STORED_BYTES = 48 << 20
@@ -60,3 +61,12 @@ def test_available_bytes_agree_with_statfs(create_cluster):
         return files["available_bytes"] == pytest.approx(shutil.disk_usage(mount).free, rel=0.01)
 
     wait_until(is_within_one_percent)
+
+
+def test_node_list_and_metrics_show_each_release(cluster):
+    release = run_wutong("--version").stdout.split()[1]
+    rows = run_wutong("node", "list", cluster.mounts[0]).stdout.splitlines()
+    assert [row.split()[-1] for row in rows] == ["RELEASE"] + [release] * 3
+    assert [node["release"] for node in cluster.get_status()["nodes"]] == [release] * 3
+    sample = f'wutong_cluster_node_release{{node="node2",release="{release}"}} 1'
+    wait_until(lambda: sample in send_request(cluster.get_web_url(0), "/metrics")[1])

@@ -60,6 +60,7 @@ struct NodeRecord {
   // Whether it may be powered off at any time.
   bool IsTransient() const { return is_ephemeral || IsInMaintenance(); }
   RestartReservation restart;
+  std::string release;  // Of its latest incarnation. Empty if it or its controller ran 0.2.
 
   friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
 };

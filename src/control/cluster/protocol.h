@@ -41,6 +41,7 @@ struct NodeIdentity {
   std::string link_key;
   rpc::VersionRange feature_levels = rpc::SupportedVersions::feature_levels;
   bool is_ephemeral = false;
+  std::string release;
 };
 
 struct JoinResponse {

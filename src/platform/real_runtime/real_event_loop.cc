@@ -133,7 +133,7 @@ asio::io_context& RealEventLoop::GetIoContext() { return reactor_->context; }
 
 void RealEventLoop::RunUntil(const std::function<bool()>& is_done) {
   const std::thread::id previous_thread_id =
-      std::exchange(running_thread_id_, std::this_thread::get_id());
+      running_thread_id_.exchange(std::this_thread::get_id());
   TimePoint poll_deadline;
   sampled_cpu_time_ = ReadClock(CLOCK_THREAD_CPUTIME_ID);
   while (true) {

@@ -33,7 +33,7 @@ void ScheduleOnAnotherThread() {
 
 TEST(RealEventLoopDeathTest, AbortsIfAnotherThreadSchedulesATask) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
-  EXPECT_DEATH(ScheduleOnAnotherThread(), "running_thread_id_");
+  EXPECT_DEATH(ScheduleOnAnotherThread(), "running_thread_id");
 }
 
 TEST(RealEventLoopTest, RunsPostedFunctionsOnItsThreadUntilStopped) {

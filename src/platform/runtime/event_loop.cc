@@ -18,8 +18,8 @@ TimePoint EventLoop::ComputeDeadline(Duration timeout) const {
 }
 
 void EventLoop::CheckThread() const {
-  CHECK(running_thread_id_ == std::thread::id() ||
-        running_thread_id_ == std::this_thread::get_id());
+  const std::thread::id running_thread_id = running_thread_id_.load(std::memory_order_relaxed);
+  CHECK(running_thread_id == std::thread::id() || running_thread_id == std::this_thread::get_id());
 }
 
 void EventLoop::Schedule(Waiter& waiter) {

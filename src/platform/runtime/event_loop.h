@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <chrono>
@@ -87,7 +88,7 @@ class EventLoop {
   virtual void OnTaskSwitch() {}
 
   // While a subclass has set this, no other thread may schedule a task.
-  std::thread::id running_thread_id_;
+  std::atomic<std::thread::id> running_thread_id_;
 
  private:
   void CheckThread() const;

@@ -153,6 +153,13 @@ std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status) {
             FormatLabel("cause", cluster::GetSlowCauseName(node.record.slowness.cause)),
         1);
   }
+  writer.BeginFamily("cluster_node_release", "1 for each node whose release is known, with it.");
+  for (const cluster::NodeStatus& node : status->nodes) {
+    if (node.record.release.empty()) continue;
+    writer.AddSample(
+        FormatLabel("node", node.record.name) + "," + FormatLabel("release", node.record.release),
+        1);
+  }
   writer.BeginFamily("cluster_node_up", "1 if the node is a member and its heartbeats arrive.");
   for (const cluster::NodeStatus& node : status->nodes) {
     if (!node.has_reported || node.record.IsTransient()) continue;

@@ -62,6 +62,7 @@ Json ConvertNode(const cluster::NodeStatus& node) {
           {"state", GetStateName(node)},
           {"incarnation", node.record.incarnation},
           {"is_controller", node.record.is_controller},
+          {"release", node.record.release.empty() ? Json() : Json(node.record.release)},
           {"max_feature_level", node.record.max_feature_level},
           {"is_voting", node.is_voting},
           {"is_draining", node.record.is_draining},

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/release.h"
 #include "bench/bench_commands.h"
 #include "cli/command.h"
 #include "cli/quota_command.h"
@@ -19,7 +20,7 @@ int main(int argc, char** argv) {
   AddBundledProgramsToPath();
   constexpr int kUsageExitCode = 2;
   CLI::App app("Wutong, a shared-disk cluster file system", "wutong");
-  app.set_version_flag("--version", "wutong " WUTONG_VERSION);
+  app.set_version_flag("--version", "wutong " + wutong::GetRelease());
   app.require_subcommand(1);
   app.footer("Try it on one machine:\n  wutong local up /var/tmp/farm --nodes 3");
   int exit_code = 0;

@@ -153,9 +153,9 @@ CLI::App& AddProcessCommand(CLI::App& parent, const char* name, const char* desc
 }
 
 void PrintNodes(const monitor::Json& nodes) {
-  constexpr std::string_view kRow = "{:<20} {:<21} {:<12} {:<20} {:>8} {:>10} {:>10} {:>10}\n";
+  constexpr std::string_view kRow = "{:<20} {:<21} {:<12} {:<20} {:>8} {:>10} {:>10} {:>10}  {}\n";
   fmt::print(kRow, "NAME", "ADDRESS", "STATE", "ROLES", "REPLICAS", "INCOMPLETE", "USED",
-             "CAPACITY");
+             "CAPACITY", "RELEASE");
   for (const monitor::Json& node : nodes) {
     std::string roles = node.at("is_draining") ? "draining"
                         : node.at("has_disk")  ? "storage"
@@ -163,10 +163,12 @@ void PrintNodes(const monitor::Json& nodes) {
     if (node.value("is_ephemeral", false)) roles = "ephemeral";
     if (node.value("is_in_maintenance", false)) roles = "maintenance";
     if (node.at("is_controller")) roles += ",controller";
+    const monitor::Json release = node.value("release", monitor::Json());
     fmt::print(kRow, node.value("name", ""), node.value("address", ""), node.value("state", ""),
                roles, node.value("replica_count", 0), node.value("incomplete_replica_count", 0),
                FormatReportedBytes(node.at("used_bytes")),
-               config::FormatApproximateBytes(node.at("capacity_bytes")));
+               config::FormatApproximateBytes(node.at("capacity_bytes")),
+               release.is_null() ? "unknown" : release.get<std::string>());
   }
 }
 

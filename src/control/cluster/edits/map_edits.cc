@@ -363,6 +363,7 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request,
   node.is_ephemeral = identity.is_ephemeral;
   // A process that was only fenced may still be about to be powered off.
   if (request.oldest_awaited_incarnation == 0) node.maintenance_end_tick = 0;
+  node.release = identity.release;
   node.max_feature_level = identity.feature_levels.max;
   node.incarnation = IssueIncarnation(map);
   node.join_epoch = map.epoch;

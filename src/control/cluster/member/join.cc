@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/release.h"
 #include "cluster/map/compression.h"
 #include "cluster/map/feature_level.h"
 #include "cluster/map/map_lineage.h"
@@ -80,7 +81,8 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
                    .failure_domain =
                        options.failure_domain.empty() ? options.name : options.failure_domain,
                    .is_controller = options.is_controller,
-                   .is_ephemeral = options.is_ephemeral},
+                   .is_ephemeral = options.is_ephemeral,
+                   .release = GetRelease()},
       .join_id = join_id,
       .fetched_epoch = map.epoch,
       .oldest_awaited_incarnation = options.oldest_awaited_incarnation,
