@@ -52,6 +52,8 @@ Of 89 existing tests and reproductions that kill a node, four failed with it: th
 | Standby controller | 60, 69 | 120, 50 |
 | Storage node | 36, 42 | 43, 56 |
 
+The campaign with 4 nodes, kills and restarts then had 116,728 operations and no violation. On Debian's Linux 6.1, four of the crash tests passed, and so did the Blender render during an upgrade of all four nodes.
+
 The mirror's cost per publish was not measured. It adds no system call: each request has a second `iovec`, a copy of up to 640 bytes, and one insertion and removal in a hash table.
 
 ## A hang during restarts that was not reproduced
