@@ -39,3 +39,16 @@ The counts on the loaded machine, 0.14 to 0.25 per file before and 0.19 after, s
 
 It still takes 8 to 13 round trips, and nothing was built. By reading, striping a directory whose `mkdir` had competitors would leave 7 or 8: the lookup waits for the striping, and IX must still revoke S.
 It would also stripe every ancestor of a `mkdir -p`, and gain nothing if one node makes the directory.
+
+## On a quiet machine
+
+400 nodes on 32 cores, 128,000 files, in three alternating runs. "After" has the relay and the three queries, whose shares were not measured.
+
+| | Files/s | Longest publish, s |
+| --- | --- | --- |
+| Before (b267b34) | 9,108; 10,085; 9,671 | 2.0; 1.5; 1.5 |
+| After (ddcb60c) | 10,250; 9,880; 10,493 | 1.8; 1.9; 1.8 |
+
+The median gains 6%, the ranges overlap, and the longest publish is no better. 0.1.0 had 15,000 or more in earlier runs, so **the target of 1.2 times that is missed**.
+
+One run of `bench/many_nodes.py faults --nodes 400` with "after" kept 1,208 publishes/s and verified all 95,103 files. It had four fences for its four faults, and its longest publish took 3.2 s.

@@ -19,3 +19,6 @@ The node cannot see the threads that wait for that lock.
 | Remote calls for a publish, a read and an unlink | 9.0 | 5.8 |
 
 Names without a constant step gain nothing. Each unlink still waits for its own flush.
+
+On a quiet machine of 32 cores with 16 nodes, three alternating runs of 3 s gave 10,538, 11,179 and 11,094 unlinks/s before, and 12,282, 13,084 and 12,703 after. That is 15% more.
+MooseFS was not run beside them. Its earlier figure is 15,076, so the target of its rate is probably still missed. The publishes were unchanged, at about 16,500/s.
