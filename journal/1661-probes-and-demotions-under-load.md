@@ -38,3 +38,8 @@ A delay must now be 8 times the upper quartile of the heartbeat delays, as a dis
 The confirmation time grows with the cluster to 3 s: among 300 nodes one delays under 1% of the calls, while its demotion costs every node several epochs.
 
 Neither rule was run on 400 machines when this was written.
+
+## Saturation
+
+Six nodes on tmpfs ran for 12 minutes with every link saturated at 64 Mbit/s, on four cores that tests kept busy. Nobody was fenced or evicted, and the longest publish took 2.2 s.
+The active controller was demoted once, with a network delay of 100 ms, and resigned. The exemption of controllers permits that. The run had 11 epochs.
