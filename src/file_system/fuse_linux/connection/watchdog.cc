@@ -68,7 +68,6 @@ void InvalidateGrants(const GrantTable& table, int device_fd) {
 // invalidation, but keeps them.
 bool InvalidateAfterNodeExit(const GrantTable& table, Device& device,
                              const std::function<void()>& handle_requests) {
-  if (!IsRuleEnabled("invalidate_after_exit")) return true;
   const TimePoint deadline = std::chrono::steady_clock::now() + 1s;
   std::vector<FuseNodeId> nodes = table.ListGrants();
   const auto invalidate = [&](FuseNodeId node) {
@@ -129,7 +128,8 @@ struct NodeExitHandler {
                                             kListenerDescriptor,
                                             {0, kExitStateDescriptor, kAborterPipeDescriptor}});
     if (!keeper->WaitForNodeExit()) return false;
-    is_invalidated = InvalidateAfterNodeExit(*table, device, [this] { keeper->ReadRequests(); });
+    is_invalidated =
+        !invalidates || InvalidateAfterNodeExit(*table, device, [this] { keeper->ReadRequests(); });
     if (!keeper->DropPages(open_files->ListGrants())) return false;
     if (*is_invalidated) ConfirmInvalidation(kExitSocketDescriptor);
     dup2(STDIN_FILENO, kExitSocketDescriptor);  // The report waits for this close.
@@ -144,7 +144,7 @@ struct NodeExitHandler {
   [[noreturn]] void HandleNodeExit() {
     Device device(device_fd);
     // A caller whose change fails must not find the state from before it in the kernel's caches.
-    if (IsRuleEnabled("invalidate_after_exit")) {
+    if (invalidates) {
       for (const FuseNodeId node : table->ListGrants()) InvalidateInode(device_fd, node);
     }
     if (crash_state && crash_state->memory->IsUsable() && KeepMount(device)) _exit(0);
@@ -153,7 +153,8 @@ struct NodeExitHandler {
     pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
     while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
     if (!is_invalidated) {
-      is_invalidated = InvalidateAfterNodeExit(*table, device, [&] { device.FailNextRequest(); });
+      is_invalidated = !invalidates ||
+                       InvalidateAfterNodeExit(*table, device, [&] { device.FailNextRequest(); });
     }
     dropper->CompleteDrops(open_files->ListGrants(), device);
     if (*is_invalidated) ConfirmInvalidation(kExitSocketDescriptor);
@@ -164,6 +165,7 @@ struct NodeExitHandler {
   std::shared_ptr<const GrantTable> table;
   std::shared_ptr<const GrantTable> open_files;
   std::shared_ptr<PageDropper> dropper;
+  bool invalidates = IsRuleEnabled("invalidate_after_exit");  // Of the main thread.
   pid_t node_pid = getppid();
   real_runtime::OwnedDescriptor node_pidfd{static_cast<int>(syscall(SYS_pidfd_open, node_pid, 0))};
   // An error if the mount ends with the node.
