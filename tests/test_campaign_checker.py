@@ -242,6 +242,13 @@ def test_crash_fails_writes_of_its_own_node_only(node, expected_kinds):
     assert list_kinds(operations, [Fault("kill", [node], 1, 8)]) == expected_kinds
 
 
+@pytest.mark.parametrize("kind, open_time, expected_kinds", [
+    ("kill", 0, set()), ("kill", 8.5, {"error"}), ("pause", 0, {"error"})])
+def test_only_crash_fails_idle_writable_descriptor(kind, open_time, expected_kinds):
+    operations = [make_operation(0, 9, 10, "read_log", error="EIO", writable_since=open_time)]
+    assert list_kinds(operations, [Fault(kind, [0], 1, 8)]) == expected_kinds
+
+
 def test_stall_excludes_faulty_node():
     stall = make_operation(1, 3, 7, "mkdir")
     assert find_longest_stall([*REPLACE, stall], NODE_0_FAULT) is stall

@@ -170,8 +170,9 @@ def has_crashed_during(write: Operation, faults: list[Fault]) -> bool:
     crashes = (injectors.kill_nodes, injectors.erase_disk, injectors.roll_back_disk,
                injectors.crash_repeatedly, injectors.reimage_nodes)
     kinds = {kind for kind, (inject, _) in injectors.FAULT_KINDS.items() if inject in crashes}
+    start = write.arguments.get("writable_since", write.start)
     return any(fault.kind in kinds and write.node in fault.nodes
-               and write.start <= fault.end and fault.start <= write.end for fault in faults)
+               and start <= fault.end and fault.start <= write.end for fault in faults)
 
 
 def check_bystanders(operations: list[Operation], faults: list[Fault]) -> Iterator[Violation]:

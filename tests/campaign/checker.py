@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
-from .bystanders import check_bystanders
+from .bystanders import check_bystanders, has_crashed_during
 from .contents import MIXED, PARTIAL
 from .history import DISCONNECTION_ERRORS, NO_REPLY, XATTR_SUFFIX, Fault, Operation, Violation
 from .registers import (ABSENT, IN_PLACE_OPERATIONS, PRESENT, Change, Read, Register, Write,
@@ -261,6 +261,9 @@ def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[V
     """Only a node that is itself faulty may fail an operation, and never with a wrong answer."""
     for operation in operations:
         if is_answered(operation):
+            continue
+        if (operation.error == "EIO" and "writable_since" in operation.arguments
+                and has_crashed_during(operation, faults)):
             continue
         fence_errors = () if operation.name in PATH_OPERATIONS else ("EIO", "ESTALE")
         allowed_errors = (*DISCONNECTION_ERRORS, NO_REPLY, *fence_errors)

@@ -52,6 +52,7 @@ class DescriptorCalls:
     def __init__(self, recorder: Recorder) -> None:
         self._run = recorder.run_operation
         self._lock_descriptors: dict[str, int] = {}  # By path, oldest first.
+        self._lock_open_times: dict[str, float] = {}
 
     def flush_file(self, path: str, version: str, uses_mapping: bool) -> Callable[[], object]:
         """Writes `path` and returns after `fsync` or `msync`. The result closes the file."""
@@ -89,7 +90,7 @@ class DescriptorCalls:
                 os.pwrite(descriptor, line.encode() + b"\n", size)
             return [lock_time, write_time]
 
-        self._run("locked_append", path, append_line, line=line)
+        self._run("locked_append", path, append_line, line=line, **self._describe_descriptor(path))
 
     def read_under_lock(self, path: str) -> None:
         """Does nothing unless `append_under_lock` has left `path` open."""
@@ -98,7 +99,7 @@ class DescriptorCalls:
                 return split_log(read_to_end(descriptor))
 
         if path in self._lock_descriptors:
-            self._run("read_log", path, read_lines)
+            self._run("read_log", path, read_lines, **self._describe_descriptor(path))
 
     def close_lock_descriptors(self, kept_count: int = 0) -> None:
         """Closes all but the newest `kept_count`."""
@@ -147,10 +148,16 @@ class DescriptorCalls:
             return None
         return lambda: self._run("follow", path, read_again, open_time=operation.start)
 
+    def _describe_descriptor(self, path: str) -> dict[str, float]:
+        """A crash of the node fails a writable descriptor that an earlier operation has opened."""
+        is_open = path in self._lock_descriptors
+        return {"writable_since": self._lock_open_times[path]} if is_open else {}
+
     @contextlib.contextmanager
     def _lock_file(self, path: str, operation: int) -> Iterator[int]:
         if path not in self._lock_descriptors:
             self.close_lock_descriptors(kept_count=len(LOCK_FUNCTIONS))
+            self._lock_open_times[path] = time.time()
             self._lock_descriptors[path] = os.open(path, os.O_CREAT | os.O_RDWR, 0o644)
         descriptor, set_lock = self._lock_descriptors[path], LOCK_FUNCTIONS[Path(path).suffix]
         try:
