@@ -31,3 +31,7 @@ It assumes that a thread sends its revalidation within 1 s after it has found th
 `rename("d/a", "d")` once gave `EISDIR` instead of `ENOTEMPTY` in `test_random_operations.py`. A call that may have no retry left gives each lookup of the removed name a private alias,
 so the source's parent and the target were two entries, and the kernel missed that one contains the other. An earlier `ESTALE` of the thread reproduces it every time.
 The target now gets the node of that ancestor. Which event had used up the retry in that run was not traced.
+
+That was not the test's cause: it still failed in 3 of 12 runs. A trace showed that the rename guard had answered the target as absent, so the kernel sent the RENAME,
+and `RenameEntry` compared the positions only if a directory moves. It now does so for a file whose target is a directory too.
+6 of 88 runs still failed: when the kernel looked the target up twice, the second lookup had forgotten the source's parent, and got an alias. With that parent kept, 72 of 72 passed.

@@ -88,7 +88,8 @@ def test_lookup_of_moved_directory_fails_without_rule(create_cluster_without_rul
     (mounts[0] / "draft/shot").mkdir(parents=True)
     (mounts[0] / "draft/notes").touch()
     with pytest.raises(OSError, match="Too many levels of symbolic links"):
-        moves.test_directory_that_peer_has_moved_below_its_child(mounts[:2])
+        moves.test_directory_that_peer_has_moved_below_its_child(mounts[:2],
+                                                                 moves.move_without_refresh)
 
 
 @requires_root

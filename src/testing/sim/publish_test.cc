@@ -233,6 +233,21 @@ TEST(PublishTest, FirstReplicaIsOnTheCreatorAndSecondElsewhere) {
   }
 }
 
+// The kernel leaves this check to the node if it takes the target for absent.
+TEST(PublishTest, RenameOfFileOntoItsAncestorGivesEnotempty) {
+  TestFarm farm({.node_count = 3});
+  for (const char* path : {"/shot", "/shot/take", "/other"})
+    farm.Call(0, &PathClient::MakeDirectory, path);
+  farm.Call(0, &PathClient::WriteFile, "/shot/take/frame", "data");
+  const auto rename_onto = [&](const std::string& target) {
+    return GetErrno(
+        farm.TryCall(1, &PathClient::Rename, "/shot/take/frame", target, fs::RenameMode::kReplace));
+  };
+  EXPECT_EQ(rename_onto("/shot/take"), ENOTEMPTY);
+  EXPECT_EQ(rename_onto("/shot"), ENOTEMPTY);
+  EXPECT_EQ(rename_onto("/other"), EISDIR);
+}
+
 TEST(PublishTest, LargeSharedDirectoryListsAndEmpties) {
   constexpr size_t kFrameCount = 1200;
   TestFarm farm({.node_count = 3});

@@ -430,17 +430,13 @@ INSTANTIATE_TEST_SUITE_P(Phases, SnapshotPhaseTest,
 TEST(SnapshotTest, CleanerFindsAHistoryThatWasOnlyInALog) {
   ExpectRuleIsNeeded("snapshot_cleaner_waits_for_home_writes", [] {
     SnapshotFarm farm({.node_count = 5, .diskless_node_count = 2});
-    constexpr int kFileCount = 100;
-    farm.MakeFiles("", 0, kFileCount);
+    // One writer can be the driver, which writes its log home when it records the deletion.
+    const auto write_files = [&farm](const std::string& data) {
+      for (const size_t writer : {3, 4}) farm.WriteAt(writer, fmt::format("/{}", writer), 0, data);
+    };
+    write_files(MakeData(1));
     const fs::SnapshotId id = farm.Create();
-    farm.StartChange(0, cluster::DeleteSnapshot{id});
-    // The last of these writes directly precedes the cleaning.
-    for (int i = 0;
-         farm.GetTable(4).FindById(id) != nullptr && farm.GetTable(4).FindById(id)->IsPreserved();
-         ++i) {
-      farm.WriteAt(4, fmt::format("/{}", i % kFileCount), 0, MakeData(2));
-      farm.RunFor(10ms);
-    }
+    write_files(MakeData(2));
     farm.Delete(id);
     return ListBlocksWithHistory(farm).empty();
   });

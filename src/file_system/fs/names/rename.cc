@@ -137,8 +137,10 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
       co_return outcome;
     }
 
-    needs_tree_lock = request.source_parent != request.target_parent &&
-                      (source->inode.IsDirectory() || (is_exchange && target->inode.IsDirectory()));
+    // A rename of a file onto a directory fails, but its errno depends on their positions.
+    needs_tree_lock =
+        request.source_parent != request.target_parent &&
+        (source->inode.IsDirectory() || (target != nullptr && target->inode.IsDirectory()));
     if (needs_tree_lock) {
       if (!tree) continue;
       if (tree->target_ancestors.contains(source->number)) co_return MakePosixError(EINVAL);

@@ -93,6 +93,7 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
       (thread.retry == RetryState::kAtLastName && !is_repeated)) {
     SetRetryState(thread, RetryState::kNone);
   }
+  if (!is_repeated) thread.previous_parent = thread.lookup_parent;
   const PastLookup previous = thread.lookups[is_repeated ? 1 : 0];
   const bool has_source = is_repeated ? thread.has_source
                                       : follows_lookup && previous.node != FuseNodeId::kNone &&
@@ -152,8 +153,8 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
 
   bool is_private = lookup.needs_private_alias && decision.kind >= Kind::kPresent;
   // The kernel refuses a rename onto an ancestor of its source only if both are one entry.
-  for (const FuseNodeId ancestor :
-       nodes_.ListPathNodes(is_private && has_source ? thread.lookup_parent : FuseNodeId::kNone)) {
+  for (const FuseNodeId ancestor : nodes_.ListPathNodes(
+           is_private && has_source ? thread.previous_parent : FuseNodeId::kNone)) {
     if (nodes_.ResolveNode(ancestor) == inode && nodes_.FindParent(ancestor) == lookup.key.parent) {
       decision = {Kind::kPresent, ancestor};
       is_private = false;

@@ -172,7 +172,8 @@ class LookupPolicy {
     std::array<uint64_t, 2> call_times{};  // Of the requests of kOther, latest first.
     // Latest first. A rename's target can take two lookups after that of its source.
     std::array<FoundEntry, 3> found_entries;
-    FuseNodeId lookup_parent = FuseNodeId::kNone;  // Of the latest lookup since a kOther.
+    FuseNodeId lookup_parent = FuseNodeId::kNone;    // Of the latest lookup since a kOther.
+    FuseNodeId previous_parent = FuseNodeId::kNone;  // Of the last lookup of another name.
     uint64_t reply_time = 0;
     Hazard hazard = Hazard::kNone;  // Of the latest lookup, unless its system call rules it out.
     bool has_source = false;        // The latest lookup directly followed a successful one.
