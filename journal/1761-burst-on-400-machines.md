@@ -38,3 +38,16 @@ The only full stop, of 2 s, coincided with one; whether the demotion or the slow
 
 **Question.** Since the first run, probes use the existing connection, a demotion needs confirmation, and a stripe's primary writes the buckets of all writers home.
 Each change removes packets at the busiest of 400 machines, which one machine does not charge for. Do the counters fall, and does the rate follow?
+
+At 3516f932, on other machines than the first run's, so the two runs compare only through 0.1.0 and the counters.
+
+| In this order | Files/s | p99, ms | Longest, s |
+| --- | --- | --- | --- |
+| Now; 0.1.0 | 12,925; 19,421 | 503; 182 | 2.8; 0.6 |
+| Now; 0.1.0 | 10,431; 12,022 | 405; 586 | 2.3; 2.2 |
+| Now; 0.1.0 | 16,473; 7,210 | 405; 1,363 | 0.7; 8.2 |
+| `bench tcp-limit` | 13,254 | 160 | 1.3 |
+| The whole main job; on busy cores | 11,353; 10,585 | 1,097; 884 | 2.6; 1.5 |
+
+The burst is level with 0.1.0, within a noise of 2.7 times. In one burst, probes fell from 14,908 to 4,258, block writes from 269,207 to 163,276, and time queries from 20,970 to 3,150.
+In the main job, accepted connections fell from 23,601 to 1,946. Its 58,809 time queries, 11,538 of them at one master, did not fall. The changes were not measured one by one.

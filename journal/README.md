@@ -41,12 +41,15 @@ the [manual](../README.md#manual) describes the present.
 - [Speed against release 0.1.0](282-speed-against-the-release.md)
 - [Real-time priority while the CPUs are busy](1403-real-time-priority.md)
 - [A small durable write takes one flush](1404-one-flush-per-small-write.md)
-- [Durable writes of a busy node run in a helper process](1601-durable-writes-in-a-helper-process.md)
-- [A profile-guided build](1602-profile-guided-build.md)
-- [What limits the rate of publishes on one machine](1603-what-limits-a-publish.md)
 - [Round trips of a publish, an open and a job's start](1421-round-trips-of-a-publish.md)
 - [No work per epoch or per close in the size of the map](1422-work-per-epoch-and-per-close.md)
 - [The rest of the burst's loss](1423-the-rest-of-the-bursts-loss.md)
+- [Durable writes of a busy node run in a helper process](1601-durable-writes-in-a-helper-process.md)
+- [A profile-guided build](1602-profile-guided-build.md)
+- [What limits the rate of publishes on one machine](1603-what-limits-a-publish.md)
+- [A stripe's primary relays the home writes of buckets](1621-primaries-relay-home-writes.md)
+- [Unlinks of a frame sequence](1622-unlinks-of-a-sequence.md)
+- [The burst on 400 machines, after the redesign of directory times](1761-burst-on-400-machines.md)
 
 ### Reading, listing and deleting
 
@@ -67,6 +70,8 @@ the [manual](../README.md#manual) describes the present.
 - [Why `local down` was slow after the cycles](162-kernel-inodes-of-deleted-files.md)
 - [Timeouts for the attributes of files](1441-timeouts-for-file-attributes.md)
 - [Bulk work off the event loop, and a smaller readahead](1442-bulk-pool-and-readahead.md)
+- [Timeouts for the names of files](1641-timeouts-for-file-names.md)
+- [Streams of one mount, and the next frame](1642-streams-of-one-mount.md)
 
 ### Locks and directories
 
@@ -151,6 +156,11 @@ the [manual](../README.md#manual) describes the present.
 - [Ephemeral nodes](1482-ephemeral-nodes.md)
 - [An unavailable log still blocks every group whose master failed with it](1483-unavailable-logs.md)
 - [Resync and scrub with a large index](1484-resync-and-scrub-at-size.md)
+- [Probes and demotions must not add to an overload](1661-probes-and-demotions-under-load.md)
+- [A wrong MTU at etcd's leader](1662-wrong-mtu-at-etcd-leader.md)
+- [Footprints: an unavailable log blocks only what its node may have changed](1682-footprints.md)
+- [A resync's digests and listings are background requests](1683-paced-listings.md)
+- [CPU time of a rack's and the farm's power loss](1684-the-farm-at-full-size.md)
 
 ### The kernel adapter
 
@@ -177,6 +187,7 @@ the [manual](../README.md#manual) describes the present.
 - [Three replies counted as applied too early](1243-proofs-that-a-reply-was-applied.md)
 - [A release writes mapped stores back through the node's own descriptors](1261-write-back-through-own-descriptors.md)
 - [A restart that keeps the mount](1501-restart-that-keeps-the-mount.md)
+- [A mount that survives a crash](1701-mount-that-survives-a-crash.md)
 
 ### Operation
 
@@ -188,6 +199,8 @@ the [manual](../README.md#manual) describes the present.
 - [Gateway configurations](1390-gateway-configurations.md)
 - [Snapshots: the writer preserves](1522-snapshots-by-pre-images.md)
 - [`wutong du` sums stored inodes, and takes its names from the mount](1561-usage-from-a-scan.md)
+- [Quotas: tagged inodes, counted from the store's digests](1721-quotas.md)
+- [Snapshots: the time of diff, the mount's speed, and the bucket cache](1722-snapshot-diff-mount-and-buckets.md)
 
 ### Tests, reviews and measurements
 
@@ -213,6 +226,9 @@ the [manual](../README.md#manual) describes the present.
 - [The tests on real mounts run from one queue](1190-one-queue-for-ci.md)
 - [The campaign could not see a dropped write of a process without a lock](1360-bystanders-in-the-campaign.md)
 - [Which known issues have no fix](1370-which-known-issues-have-no-fix.md)
+- [A second reader's attack on demotion, early release and the handover of lock tables](1740-attack-on-demotion-and-handover.md)
+- [The campaign checks snapshots against its own record](1741-snapshots-in-the-campaign.md)
+- [Checks and timings of releases 0.1 and 0.2](1762-checks-of-earlier-releases.md)
 
 ## Single bugs
 
@@ -330,6 +346,7 @@ the [manual](../README.md#manual) describes the present.
 - [Two demotions during the upgrade end the quorum (open)](1094-demotions-during-upgrade-end-the-quorum.md)
 - [A file that 0.2.0 rewrote after `accept-loss` gave `EIO`](1143-restored-file-gave-eio-after-upgrade.md)
 - [The last silent cases of restores](1460-rests-of-restores.md)
+- [A later map arrives after a takeover with a new key](1660-later-map-after-takeover-with-new-key.md)
 
 ### Upgrades
 
@@ -379,6 +396,7 @@ the [manual](../README.md#manual) describes the present.
 - [A full substitute keeps its tombstones of file data](1345-full-substitute-keeps-data-tombstones.md)
 - [A full substitute drops its tombstones of file data again](1380-full-substitute-drops-data-tombstones-again.md)
 - [A full substitute keeps its tombstones, and its copy of recent writes stops at 98%](1480-recent-writes-leave-space-on-a-substitute.md)
+- [The copy of a moving log did not fit on a full disk](1680-a-moving-log-on-a-full-disk.md)
 
 ### Disks, replication and repair
 
@@ -498,7 +516,6 @@ the [manual](../README.md#manual) describes the present.
 - [Sleeping workstations, and guests without a PTP clock](1223-sleep-and-paused-guests.md)
 - [A record whose attachment is gone stops the recovery](1341-record-without-attachment-stops-recovery.md)
 - [A write-back on a detached or covered mount dropped pinned pages](1402-write-back-on-a-detached-mount.md)
-- [A write-back broke the lease on a created file, and dropped its pages](1600-lease-on-a-created-and-mapped-file.md)
 
 ### Mapped files and the page cache
 
@@ -525,6 +542,8 @@ the [manual](../README.md#manual) describes the present.
 - [A `stat` destroyed the pages of a later `open`](1240-stat-truncates-pages-of-later-open.md)
 - [Old sizes and pages that the kernel uses without a request](1440-old-sizes-and-pages-without-a-request.md)
 - [`fallocate` reserved nothing beyond the size](1521-zeros-beyond-the-size.md)
+- [A write-back broke the lease on a created file, and dropped its pages](1600-lease-on-a-created-and-mapped-file.md)
+- [A snapshot's deletion must outlive the cluster map](1720-snapshot-deletions-outlive-the-map.md)
 
 ### Directories and names
 
@@ -568,6 +587,7 @@ the [manual](../README.md#manual) describes the present.
 - [After a crash, a peer's `rename` can make `close` fail (open)](1153-rename-by-peer-fails-close.md)
 - [A directory's group could read the ACLs below it](1245-getxattr-during-acl-removal.md)
 - [`accept-loss` deleted files whose inodes a replica still had](1520-salvage-of-hidden-inodes.md)
+- [A late revalidation gave a directory's wrong name a timeout](1620-late-revalidation-of-a-former-name.md)
 
 ### Writes, the log and syncing
 
@@ -641,6 +661,9 @@ the [manual](../README.md#manual) describes the present.
 - [`syncfs` fails if its node is killed](1222-syncfs-at-a-crash.md)
 - [The copies of the superblock take two flushes](1342-superblock-copies-take-two-flushes.md)
 - [A crash left a prefix of an asynchronous or a stalled append](1400-prefixes-of-asynchronous-and-stalled-appends.md)
+- [The size of an open file: a refresh at `close`, and a grace period that ends](1640-sizes-of-open-files.md)
+- [A close stalls for seconds beside another writer's registration](1663-close-waits-for-writer-registration.md)
+- [A `sync` ended the redundancy check of a later `close`](1760-sync-ended-the-check-of-a-close.md)
 
 ### Other
 
@@ -669,3 +692,5 @@ the [manual](../README.md#manual) describes the present.
 - [A move or chown refreshes the peers' kernels](1420-refresh-of-peers.md)
 - [Two omissions of `wutong interrupted`, and a node that is killed with its watchdog](1500-remaining-omissions-and-double-kills.md)
 - [Fork events do not find every orphan of a former holder](1542-fork-events-for-orphans.md)
+- [A deleted ephemeral node that resumes](1681-a-deleted-ephemeral-node-that-resumes.md)
+- [A sandbox that starts with its node got a writable view](1700-sandbox-that-starts-with-its-node.md)
