@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times find, du, ls -lR, wutong du and wutong rm on trees of several shapes and sizes.
+"""Times find, du, ls -lR and the commands du, rm and snapshot diff on trees of several shapes.
 
 Prints JSON lines. The cluster is restarted before each walk, so no node has a cached lock or
 block.
@@ -9,6 +9,7 @@ import argparse
 import itertools
 import json
 import os
+import random
 import subprocess
 import time
 from collections.abc import Iterator
@@ -22,6 +23,7 @@ NODE_COUNT = 4
 WRITER_COUNT = 24
 FILES_PER_TASK = 1000
 FILE_CONTENTS = bytes(1024)
+CHANGED_FILE_COUNT = 50
 
 
 class Shape(NamedTuple):
@@ -109,6 +111,27 @@ def time_usage_scan(wutong: Path, tree: Path, file_count: int) -> float:
     return time.monotonic() - start_time
 
 
+def take_snapshots(wutong: Path, tree: Path) -> None:
+    """Takes the snapshots `old` and `new`, between which random files of the tree change."""
+    paths = run_command("find", tree, "-type", "f").splitlines()
+    run_command(wutong, "snapshot", "create", tree.parent, "old")
+    for path in random.sample(paths, CHANGED_FILE_COUNT):
+        Path(path).write_bytes(os.urandom(len(FILE_CONTENTS)))
+    run_command(wutong, "snapshot", "create", tree.parent, "new")
+
+
+def time_diff(wutong: Path, mount: Path) -> float:
+    """Returns the duration in seconds. Deletes the snapshots of `take_snapshots`."""
+    start_time = time.monotonic()
+    output = run_command(wutong, "snapshot", "diff", mount, "old", "new")
+    seconds = time.monotonic() - start_time
+    if output.count(".exr\n") != CHANGED_FILE_COUNT:
+        raise RuntimeError(f"snapshot diff: expected {CHANGED_FILE_COUNT} files, got {output!r}")
+    for name in ("old", "new"):
+        run_command(wutong, "snapshot", "delete", mount, name, "--wait")
+    return seconds
+
+
 def time_program(program: str, wutong: Path, tree: Path, file_count: int) -> float:
     match program:
         case "rm":
@@ -117,6 +140,8 @@ def time_program(program: str, wutong: Path, tree: Path, file_count: int) -> flo
             return time_list_removal(wutong, tree)
         case "wutong-du":
             return time_usage_scan(wutong, tree, file_count)
+        case "snapshot-diff":
+            return time_diff(wutong, tree.parent)
     return time_walk(program, tree, file_count)
 
 
@@ -128,7 +153,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--files", nargs="+", type=int, default=[100_000, 1_000_000],
                         help="file counts, each a multiple of 1000")
     parser.add_argument("--programs", nargs="+", default=list(PROGRAMS),
-                        choices=[*PROGRAMS, "wutong-du", "rm", "rm-list"],
+                        choices=[*PROGRAMS, "wutong-du", "rm", "rm-list", "snapshot-diff"],
                         help="after rm, the tree is created again for the next run")
     parser.add_argument("--runs", type=int, default=3, help="0 only creates the trees")
     parser.add_argument("--wutong", nargs="+", type=Path, default=[WUTONG],
@@ -159,10 +184,12 @@ def main() -> None:
         for _, (shape, file_count), program, wutong in itertools.product(
                 range(options.runs), trees, options.programs, options.wutong):
             tree = prepare_tree(shape, file_count)
+            if program == "snapshot-diff":
+                take_snapshots(wutong, tree)
             restart_cluster(wutong, cluster)
             seconds = time_program(program, wutong, tree, file_count)
             print_report(wutong=wutong.name, shape=shape, files=file_count, program=program,
-                         per_second=round(file_count / seconds),
+                         seconds=seconds, per_second=round(file_count / seconds),
                          peak_resident_mib=round(get_resident_mib(cluster, NODE_COUNT - 1, True)))
     finally:
         run_command(options.wutong[0], "local", "down", cluster)
