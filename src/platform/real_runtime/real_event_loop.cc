@@ -96,7 +96,7 @@ bool RealEventLoop::IsRealTime() const {
 }
 
 void RealEventLoop::Run() {
-  RunUntil([this] { return std::exchange(is_stop_requested_, false); });
+  RunUntil([this] { return std::exchange(is_stop_requested_, false); }, /*start=*/[] {});
 }
 
 void RealEventLoop::Stop() {
@@ -131,9 +131,11 @@ void RealEventLoop::ScheduleFlush(BatchedOutput& output) {
 
 asio::io_context& RealEventLoop::GetIoContext() { return reactor_->context; }
 
-void RealEventLoop::RunUntil(const std::function<bool()>& is_done) {
+void RealEventLoop::RunUntil(const std::function<bool()>& is_done,
+                             const std::function<void()>& start) {
   const std::thread::id previous_thread_id =
       running_thread_id_.exchange(std::this_thread::get_id());
+  start();
   TimePoint poll_deadline;
   sampled_cpu_time_ = ReadClock(CLOCK_THREAD_CPUTIME_ID);
   while (true) {

@@ -57,8 +57,10 @@ class RealEventLoop final : public EventLoop {
     std::optional<TaskValue<T>> result;
     Condition completed;
     TaskScope scope(*this);
-    scope.Spawn(combinators_internal::StoreResult(std::move(task), result, completed));
-    RunUntil([&] { return scope.IsEmpty(); });
+    RunUntil([&] { return scope.IsEmpty(); },
+             [&] {
+               scope.Spawn(combinators_internal::StoreResult(std::move(task), result, completed));
+             });
     if constexpr (!std::is_void_v<T>) return *std::move(result);
   }
 
@@ -74,7 +76,8 @@ class RealEventLoop final : public EventLoop {
  private:
   struct Reactor;
 
-  void RunUntil(const std::function<bool()>& is_done);
+  // Calls `start` first. The check of the calling thread already applies during that call.
+  void RunUntil(const std::function<bool()>& is_done, const std::function<void()>& start);
   void WaitForEvents();
   void SleepUntil(TimePoint deadline);
   void OnTaskSwitch() override;

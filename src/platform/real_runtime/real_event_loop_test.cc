@@ -22,18 +22,19 @@ TEST(RealEventLoopTest, EarlierTimerReplacesArmedTimer) {
   EXPECT_FALSE(scope.IsEmpty());
 }
 
-void ScheduleOnAnotherThread() {
-  RealEventLoop loop;
+Task<> ScheduleOnAnotherThread(EventLoop& loop, bool suspends_first) {
+  if (suspends_first) co_await Sleep(1ms);
   Waiter waiter;
-  loop.RunTask(RunBlocking([&] {
-    loop.Schedule(waiter);
-    return 0;
-  }));
+  std::jthread([&] { loop.Schedule(waiter); }).join();
 }
 
 TEST(RealEventLoopDeathTest, AbortsIfAnotherThreadSchedulesATask) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
-  EXPECT_DEATH(ScheduleOnAnotherThread(), "running_thread_id");
+  RealEventLoop loop;
+  for (const bool suspends_first : {false, true}) {
+    EXPECT_DEATH(loop.RunTask(ScheduleOnAnotherThread(loop, suspends_first)), "running_thread_id")
+        << "suspends_first=" << suspends_first;
+  }
 }
 
 TEST(RealEventLoopTest, RunsPostedFunctionsOnItsThreadUntilStopped) {
