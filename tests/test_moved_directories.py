@@ -85,6 +85,23 @@ def test_uncontended_lookup_moves_working_directory(shared_cluster, trees, monke
     assert count_aliases(shared_cluster) == alias_count
 
 
+@requires_root
+def test_refresh_moves_working_directory_after_another_refresh_has_failed(shared_cluster, trees,
+                                                                          monkeypatch):
+    local, peer = trees
+    with open_directory(local / "draft/shot"), StarvedCaller(f"os.chdir({str(local)!r})") as caller:
+        assert cache_name(local / "draft/notes") and cache_name(local / "final/notes")
+        caller.start_call("os.rename('final/notes', 'notes')", shared_cluster, [1, 2], 0.5)
+        (peer / "draft/shot").rename(peer / "review/shot")
+    # Any of the node's eight worker threads can get a refresh.
+    for index in range(16):
+        (local / f"draft/{index}").mkdir()
+        with monkeypatch.context() as patch:
+            patch.chdir(local / f"draft/{index}")
+            (peer / f"draft/{index}").rename(peer / f"review/{index}")
+            assert os.getcwd() == str(local / f"review/{index}")
+
+
 def test_rename_with_two_moved_operands(trees, move_directory):
     local, peer = trees
     with open_directory(local / "draft/shot"), open_directory(local / "draft/other"):

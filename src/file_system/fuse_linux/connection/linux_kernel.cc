@@ -59,8 +59,12 @@ std::optional<fs::InodeStatus> RefreshCopy(int fd) {
   return ReadCopy(fd, AT_STATX_FORCE_SYNC) ? ReadCopy(fd, AT_STATX_DONT_SYNC) : std::nullopt;
 }
 
-// The request for the attributes tells LookupPolicy that the kernel has moved the entry.
-void LookUpDirectory(const std::string& path) {
+// The LISTXATTR tells LookupPolicy that this thread's previous walk has ended. If that one failed
+// to move an entry, this one would otherwise count as its retry, and get an alias. The request for
+// the attributes tells it that the kernel has moved the entry.
+void LookUpDirectory(const std::filesystem::path& mount_point, const std::string& path_in_mount) {
+  listxattr(mount_point.c_str(), nullptr, 0);
+  const std::string path = mount_point.native() + path_in_mount;
   const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
   const real_runtime::OwnedDescriptor directory(
       static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how))));
@@ -233,7 +237,7 @@ Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node, ThreadId /*thread_id*/,
 
 Task<> LinuxKernel::LookUpPath(std::string path) {
   return workers_.RunWork(kDescriptors,
-                          std::bind_front(LookUpDirectory, mount_point_.native() + path));
+                          std::bind_front(LookUpDirectory, mount_point_, std::move(path)));
 }
 
 }  // namespace wutong::fuse
