@@ -8,11 +8,11 @@
 namespace wutong::sim {
 namespace {
 
-TEST(MaintenanceLoadTest, PowerLossOfAThirdAndItsReturnDelayNoPublish) {
+void ExpectNoSlowPublishInMaintenance(size_t directory_count) {
   FarmScenario scenario({.storage_node_count = 15,
                          .ephemeral_node_count = 0,
                          .rack_count = 0,
-                         .directory_count = 2,
+                         .directory_count = directory_count,
                          .publishes_per_second = 50});
   scenario.RunFor(5s);
   const std::vector<size_t> indexes = scenario.SelectStorageNodes(5);
@@ -27,6 +27,15 @@ TEST(MaintenanceLoadTest, PowerLossOfAThirdAndItsReturnDelayNoPublish) {
   EXPECT_LT(publishes.max_latency, 1s);
   scenario.VerifyAllFiles();
   EXPECT_EQ(scenario.GetErrors(), std::vector<std::string>());
+}
+
+TEST(MaintenanceLoadTest, PowerLossOfAThirdAndItsReturnDelayNoPublish) {
+  ExpectNoSlowPublishInMaintenance(/*directory_count=*/2);
+}
+
+// Each directory has one writer, and too few entries to overflow its inode.
+TEST(MaintenanceLoadTest, PowerLossOfReadersOfSmallDirectoriesDelaysNoPublish) {
+  ExpectNoSlowPublishInMaintenance(/*directory_count=*/15);
 }
 
 // Nodes 3 and 4 are the subjects.

@@ -1,5 +1,8 @@
 #include "fs/caching/lock_release.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/safety_rules.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/caching/lock_tags.h"
@@ -13,14 +16,29 @@ namespace {
 // Two nodes that lock a directory for changes within this time contend for it.
 constexpr Duration kContentionWindow = 1s;
 
+bool HasLiveNodeInMaintenance(const cluster::ClusterMap& map) {
+  return std::ranges::any_of(map.nodes | std::views::values, [](const cluster::NodeRecord& node) {
+    return node.IsInMaintenance() && node.incarnation != 0;
+  });
+}
+
 bool ShouldStripe(const Session& session, const CachedInode& directory,
                   const lock::LockRelease& release) {
+  if (!directory.inode.IsDirectory() || directory.inode.status.link_count == 0 ||
+      directory.last_write_lock_time == TimePoint() ||
+      session.loop.GetTime() >= directory.last_write_lock_time + kContentionWindow) {
+    return false;
+  }
   const bool is_for_writer = (release.requested & lock::kIntentWrite) != 0 &&
                              ((release.requested & lock::kWrite) == 0 || release.has_fallback);
   const bool is_for_poller = release.is_polled && (release.requested & lock::kWrite) == 0;
-  return (is_for_writer || is_for_poller) && directory.inode.IsDirectory() &&
-         directory.inode.status.link_count > 0 && directory.last_write_lock_time != TimePoint() &&
-         session.loop.GetTime() < directory.last_write_lock_time + kContentionWindow;
+  const bool is_for_reader =
+      (release.requested & (lock::kIntentRead | lock::kWrite)) == lock::kIntentRead;
+  // Each change of an inline directory revokes all readers, so it waits for the fence of one that
+  // has lost power.
+  return is_for_writer || is_for_poller ||
+         (is_for_reader && !directory.inode.IsStriped() &&
+          HasLiveNodeInMaintenance(session.membership.GetMap()));
 }
 
 // Whether the peer's request can be that of an unlink, rmdir or rename of a lock file or directory.
