@@ -90,6 +90,10 @@ TEST_F(FaultCampaignTest, RemovalsCompleteOnFullDisks) {
 
 TEST_F(FaultCampaignTest, PlaceholderMayReplaceOutdatedInode) { ExpectNoViolation(250'001'042); }
 
+TEST_F(FaultCampaignTest, OperatorLosesNothingWithCorruptUnacknowledgedCheckpoint) {
+  ExpectNoViolation(206'100'148);
+}
+
 TEST_F(FaultCampaignTest, FlushSucceedsOnFullDisks) {
   ExpectNoViolation(300'001'208);
   ExpectNoViolation(373'300'091, /*node_count=*/3);

@@ -51,7 +51,7 @@ std::vector<Incarnation> ListUnreadableLogs(SimulatedFarm& farm) {
   for (const auto& [incarnation, state] : incarnations) {
     if (state.state != cluster::IncarnationState::kFenced || state.IsReplayed()) continue;
     for (const auto& [number, write] : records) {
-      if (wal::LogLocation{incarnation, GetGroupId(number)}.GetRing().Contains(number) &&
+      if (wal::LogLocation{incarnation, GetGroupId(number)}.GetRange().Contains(number) &&
           HaveBothReplicasRestarted(farm, write) && IsOnEveryReplica(farm, number)) {
         logs.push_back(incarnation);
         break;

@@ -8,10 +8,10 @@
 
 namespace wutong::sim {
 
-// Lists the fenced incarnations whose logs await an operator because of a record that was never
-// acknowledged. No disk has a valid copy of that record or of its file data, every replica has a
-// trace of the record, and it was sent to two replicas that have both restarted since. The
-// nodes cannot tell this from an acknowledged record and a restored disk.
+// Lists the fenced incarnations whose logs await an operator because of a record or checkpoint that
+// was never acknowledged. No disk has a valid copy of it or of its file data, every replica has a
+// trace of it, and it was sent to two replicas that have both restarted since. The nodes cannot
+// tell this from an acknowledged write and a restored disk.
 std::vector<Incarnation> ListUnreadableLogs(SimulatedFarm& farm);
 
 // As `wutong accept-loss --log` for each of `logs`. Fails if that deletes or moves a file.
