@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "host/secrets.h"
+#include "real_runtime/real_event_loop.h"
 
 namespace wutong::etcd {
 namespace {
@@ -289,6 +290,25 @@ TEST_F(EtcdSupervisorTest, HungMemberRestartsWithItsData) {
   ASSERT_TRUE(WaitUntil(
       [&] { return members_[0]->GetProcessId() != pid && members_[0]->HasVotedRecently(); }));
   EXPECT_EQ(GetMemberId(0), id);
+}
+
+// The only member has no transferee, like a leader whose entries reach no follower.
+TEST_F(EtcdSupervisorTest, ForcedHandOverRestartsMemberThatStaysLeader) {
+  BootstrapCluster(1);
+  ASSERT_TRUE(WriteValue(0, "before restart"));
+  real_runtime::RealEventLoop loop;
+  const std::unique_ptr<cluster::ConsensusStore> store = members_[0]->CreateStore();
+  const pid_t pid = members_[0]->GetProcessId();
+  loop.RunTask(store->HandOverLeadership(/*is_forced=*/false));
+  ASSERT_EQ(ReadValue(0), "before restart");
+  ASSERT_EQ(members_[0]->GetProcessId(), pid);
+
+  // A controller repeats the call too, because the status request can time out.
+  ASSERT_TRUE(WaitUntil([&] {
+    loop.RunTask(store->HandOverLeadership(/*is_forced=*/true));
+    return members_[0]->GetProcessId() != pid;
+  }));
+  EXPECT_EQ(ReadValue(0), "before restart");
 }
 
 TEST_F(EtcdSupervisorTest, RepeatedReadDoesNotWaitForPausedMember) {
