@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <csignal>
 #include <cstdio>
@@ -72,16 +73,15 @@ std::vector<fs::IdRange> ReadIdMap(ThreadId thread_id, std::string_view name) {
   return ranges;
 }
 
-}  // namespace
+bool IsThreadOfProcess(ThreadId thread_id, ThreadId process_id) {
+  return syscall(SYS_tgkill, std::to_underlying(process_id), std::to_underlying(thread_id), 0) == 0;
+}
 
 // proc_task_readdir lists the main thread first. Unlike a read of "status", it takes no reference
 // to the address space, whose release can wait for a write-back.
-ThreadId FindProcessId(ThreadId thread_id) {
+ThreadId ReadProcessId(ThreadId thread_id) {
   constexpr off_t kFirstThreadOffset = 2;  // After "." and "..".
   uint32_t process_id = std::to_underlying(thread_id);
-  if (thread_id == ThreadId::kInvisible || syscall(SYS_tgkill, process_id, process_id, 0) == 0) {
-    return thread_id;
-  }
   const real_runtime::OwnedDescriptor directory(
       open(GetThreadPath(thread_id, "task").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   dirent64 entry{};
@@ -91,6 +91,19 @@ ThreadId FindProcessId(ThreadId thread_id) {
     std::from_chars(name.begin(), name.end(), process_id);
   }
   return ThreadId{process_id};
+}
+
+}  // namespace
+
+ThreadId FindProcessId(ThreadId thread_id) {
+  if (thread_id == ThreadId::kInvisible || IsThreadOfProcess(thread_id, thread_id)) {
+    return thread_id;
+  }
+  // A publish needs three results. Each hit is verified, because ids collide and are reused.
+  thread_local std::array<ThreadId, 256> cached_ids{};
+  ThreadId& process_id = cached_ids[std::to_underlying(thread_id) % cached_ids.size()];
+  if (!IsThreadOfProcess(thread_id, process_id)) process_id = ReadProcessId(thread_id);
+  return process_id;
 }
 
 bool HasFatalSignal(std::string_view text) {

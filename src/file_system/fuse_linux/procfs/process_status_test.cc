@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <future>
 #include <thread>
 
 namespace wutong::fuse {
@@ -15,6 +16,30 @@ bool IsFatal(uint64_t pending, uint64_t caught) {
   return HasFatalSignal(
       fmt::format("Name:\tblender\nSigPnd:\t{:016x}\nShdPnd:\t{:016x}\nSigCgt:\t{:016x}\n", 0,
                   pending, caught));
+}
+
+// Looks up each of `thread_count` new threads twice.
+bool FindsOwnProcess(int thread_count) {
+  const ThreadId process_id{static_cast<uint32_t>(getpid())};
+  for (int i = 0; i < thread_count; ++i) {
+    std::promise<ThreadId> started;
+    std::promise<void> finished;
+    const std::jthread thread([&] {
+      started.set_value(ThreadId{static_cast<uint32_t>(gettid())});
+      finished.get_future().wait();
+    });
+    const ThreadId thread_id = started.get_future().get();
+    const std::array results{FindProcessId(thread_id), FindProcessId(thread_id)};
+    finished.set_value();
+    if (results != std::array{process_id, process_id}) return false;
+  }
+  return true;
+}
+
+// The child inherits a cache that is full of the parent's id.
+TEST(ProcessStatusTest, CachedProcessIdIsNotUsedForThreadOfOtherProcess) {
+  EXPECT_TRUE(FindsOwnProcess(512));
+  EXPECT_EXIT(_exit(FindsOwnProcess(64) ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 TEST(ProcessStatusTest, OnlyUnhandledTerminatingSignalsAreFatal) {
