@@ -118,11 +118,14 @@ def test_close_during_restart_releases_lock(cluster):
                       for function in (fcntl.flock, fcntl.lockf) for index in range(4)}
     for name in lock_functions:
         (cluster.mounts[2] / name).touch()
-    with ThreadPoolExecutor(len(lock_functions)) as pool:
+    restart = f"os.system('{WUTONG} local restart {cluster.directory} 2')"
+    # A child of this process would inherit the descriptors, and so prolong their flocks.
+    with RemoteInterpreter("/dev/null") as shell, ThreadPoolExecutor(len(lock_functions)) as pool:
         loops = [pool.submit(repeat_locks, *item) for item in lock_functions.items()]
         try:
             for _ in range(3):
-                cluster.restart_node(2)
+                shell.send_expression(restart)
+                assert shell.read_result(timeout=180) == "0"
         finally:
             is_finished.set()
     for loop in loops:
@@ -132,7 +135,8 @@ def test_close_during_restart_releases_lock(cluster):
             lock_file(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def test_lost_lock_stays_lost_and_crash_ends_kept_lock(cluster):
+def test_lost_lock_stays_lost_and_crash_ends_kept_lock(create_cluster):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})  # No delay ends the mount.
     mount = cluster.mounts[2]
     for name in ("lost", "kept"):
         (mount / name).touch()

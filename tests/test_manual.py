@@ -162,7 +162,8 @@ def test_installed_files_work(farm):
     machine.run_script(read_blocks("deployment.md", "Create a cluster")[0])
     machine.run_script("systemctl stop wutong; dpkg --purge wutong\n"
                        "test ! -e /usr/bin/wutong -a -s /etc/wutong/credentials")
-    assert "fuse.wutong" not in machine.run_script("cat /proc/self/mounts")
+    # The machine shares /dev with the host, which can have unrelated mounts in /dev/shm.
+    assert "fuse.wutong" not in machine.run_script("grep -av ' /dev/shm/' /proc/self/mounts")
 
 
 @requires_root
