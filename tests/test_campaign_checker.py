@@ -249,6 +249,14 @@ def test_only_crash_fails_idle_writable_descriptor(kind, open_time, expected_kin
     assert list_kinds(operations, [Fault(kind, [0], 1, 8)]) == expected_kinds
 
 
+@pytest.mark.parametrize("kind, name, start, is_accepted", [
+    ("kill", "link", 2, True), ("kill", "link", 9, False), ("pause", "link", 2, False),
+    ("kill", "mkdir", 2, False)])
+def test_new_name_may_fail_only_during_crash(kind, name, start, is_accepted):
+    operations = [make_operation(0, start, 10, name, error="EIO", source="f", link_count=2)]
+    assert ("error" not in list_kinds(operations, [Fault(kind, [0], 1, 8)])) == is_accepted
+
+
 def test_stall_excludes_faulty_node():
     stall = make_operation(1, 3, 7, "mkdir")
     assert find_longest_stall([*REPLACE, stall], NODE_0_FAULT) is stall

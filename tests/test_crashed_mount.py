@@ -16,9 +16,10 @@ import pytest
 
 from local_cluster import (FULL_TIMEOUT_AGE, NEXT_RELEASE, is_waiting_for_reply, run_wutong,
                            wait_until)
-from posix_support import call_libc, get_errno, requires_root, run_command
+from posix_support import call_libc, get_errno, rename_with_flags, requires_root, run_command
 from remote_interpreter import RemoteInterpreter
 
+RENAME_EXCHANGE = 2
 WORKLOADS = Path(__file__).with_name("crash_workloads.py")
 
 
@@ -121,6 +122,29 @@ def test_writers_and_lock_holders_fail(cluster):
     assert "/frame" in {file["path"] for failure in failures for file in failure["files"]}
     (mount / "mapped").write_bytes(b"rerun")
     assert (peer / "mapped").read_bytes() == b"rerun"
+
+
+def test_file_gets_no_new_name_until_its_failed_writer_is_closed(cluster):
+    peer, _, mount = cluster.mounts
+    for name in ("frame", "partial", "texture"):
+        (peer / name).write_bytes(b"old")
+    with (RemoteInterpreter(mount / "partial", "wb") as writer,
+          RemoteInterpreter(mount / "partial", "rb"), RemoteInterpreter(mount / "texture", "rb")):
+        assert writer.evaluate_expression("file.write(b'lost')") == "4"
+        crash_and_start(cluster)
+        for restarts in (False, True):
+            if restarts:
+                cluster.restart_node(2)
+            assert get_errno(os.rename, mount / "partial", mount / "frame") == errno.EIO
+            assert get_errno(os.link, mount / "partial", mount / "link") == errno.EIO
+            assert get_errno(rename_with_flags, mount / "frame", mount / "partial",
+                             RENAME_EXCHANGE) == errno.EIO
+        assert (peer / "frame").read_bytes() == b"old"
+        (mount / "texture").rename(mount / "moved")
+        assert writer.evaluate_expression("file.close()") == "EIO"
+        (mount / "partial").write_bytes(b"rerun")
+        (mount / "partial").rename(mount / "frame")
+    assert (peer / "frame").read_bytes() == b"rerun"
 
 
 def test_started_reads_are_repeated_and_started_changes_are_not(cluster):

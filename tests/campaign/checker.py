@@ -262,8 +262,10 @@ def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[V
     for operation in operations:
         if is_answered(operation):
             continue
-        if (operation.error == "EIO" and "writable_since" in operation.arguments
-                and has_crashed_during(operation, faults)):
+        # A crash fails the writable descriptors, and until their close each new name of their file.
+        if (operation.error == "EIO" and has_crashed_during(operation, faults)
+                and ("writable_since" in operation.arguments
+                     or operation.name in ("rename", "link"))):
             continue
         fence_errors = () if operation.name in PATH_OPERATIONS else ("EIO", "ESTALE")
         allowed_errors = (*DISCONNECTION_ERRORS, NO_REPLY, *fence_errors)
