@@ -40,4 +40,4 @@ before it asks for a flush, so that a small window does not multiply the log rec
 A rate limit helps less than fewer threads, presumably because each batch still runs at full speed. The
 price of 2 threads is a low rate where round trips take milliseconds. Feedback from foreground latency
 was not built: the deleting node does not see other nodes' publishes. The million-file runs in
-`docs/performance.md` still miss the target.
+[entry 1801](1801-one-machine-figures-of-earlier-releases.md#deleting-beside-live-publishes) still miss the target.

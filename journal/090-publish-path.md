@@ -3,7 +3,7 @@
 **Problem.** With per-name locks, the first 16-node run on a quiet machine gave 15,000 to 17,000 files/s in `hot-directory`,
 5,200 to 5,900 in `shots` and 4,800 to 5,000 `handoff` steps/s: 2.4, 1.25 and 1.55 times MooseFS without syncs. Half of the
 CPUs were idle. Runs below last 2 to 3 s, on 32 vCPUs with Linux 6.18 and one virtio disk. Repeats differ by 5 to 10%, so a
-smaller difference is noise. Most options have two runs; they guided the choice, and `docs/performance.md` has the final figures.
+smaller difference is noise. Most options have two runs; they guided the choice, and [entry 1801](1801-one-machine-figures-of-earlier-releases.md) has the final figures.
 
 **Method.** Temporary timers around each FUSE request, log record and journal batch, beside the disk's counters:
 

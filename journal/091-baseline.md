@@ -39,4 +39,4 @@ With one lock, the directory moves between nodes about 80 times a second, and ea
 therefore grows with the node count, and the rate stays below half of one thread's alone (680 files/s).
 
 MooseFS was measured later, on another instance of the machine, beside a later version: see
-[performance](../docs/performance.md).
+[entry 1801](1801-one-machine-figures-of-earlier-releases.md).

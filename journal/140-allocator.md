@@ -29,4 +29,4 @@ A pool for large buffers would not have solved the second point. mimalloc and tc
 ## Choice
 
 glibc, with the records in a `std::pmr` pool. A node with a sparse heap also disables huge pages while it is idle, so that
-`khugepaged` does not undo the trim. The two changes were measured only together; `docs/performance.md` has the cycles.
+`khugepaged` does not undo the trim. The two changes were measured only together; [entry 1801](1801-one-machine-figures-of-earlier-releases.md#cycles-and-memory) has the cycles.

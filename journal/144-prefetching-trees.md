@@ -16,7 +16,7 @@ shapes showed more:
 | 32 listings of subdirectories displaced the record of their ancestors | A listing renews its ancestors |
 | `ls -l` prefetched no subdirectory; `diff -r`, `rsync` and frame sequences read by name, which matched no order | Both added, and the data of the next files if the program opens them |
 
-Median (range) of three alternating runs, in files/s. The machine is that of [the walk table](../docs/performance.md#ten-times-the-files).
+Median (range) of three alternating runs, in files/s. The machine is that of [the walk table](1801-one-machine-figures-of-earlier-releases.md#ten-times-the-files).
 
 | Program, tree | Before | After |
 | --- | --- | --- |

@@ -34,7 +34,7 @@ and the fixed trim threshold. Each figure is the median p99 of 5 s intervals, in
 | Their files/s | 12,061; 11,639; 11,366 | 10,473; 11,058; 12,052 |
 
 The run with 18.5 had intervals of 44.5, 33.5, 3.5 and 3.0 ms. That is unexplained; on the busy machine, intervals of 55 ms also occurred
-without a deletion. `docs/performance.md` has the runs with a million files.
+without a deletion. [Entry 1801](1801-one-machine-figures-of-earlier-releases.md#deleting-beside-live-publishes) has the runs with a million files.
 
 **Tried without a result.** A scheduler slice of 200 µs, because the kernel's I/O completion worker sometimes waits for a polling event
 loop. The difference was within the noise.

@@ -8,7 +8,7 @@ Each is on the publish path. What did they cost or gain together?
 ## Method
 
 The release, commit `3bee21f` and MooseFS ran in turn, three times, under one load generator.
-[Performance](../docs/performance.md#against-the-peers) has the machine, the commands and the figures of MooseFS. No run had an error or a wrong answer.
+[Entry 1801](1801-one-machine-figures-of-earlier-releases.md#against-the-peers) has the machine, the commands and the figures of MooseFS. No run had an error or a wrong answer.
 Cells are medians and ranges. A ratio above 1 means that the new code is faster; it is bold if the new median is outside the release's range.
 
 | Case | 0.1.0 | `3bee21f` | Ratio |

@@ -50,6 +50,8 @@ the [manual](../README.md#manual) describes the present.
 - [A stripe's primary relays the home writes of buckets](1621-primaries-relay-home-writes.md)
 - [Unlinks of a frame sequence](1622-unlinks-of-a-sequence.md)
 - [The burst on 400 machines, after the redesign of directory times](1761-burst-on-400-machines.md)
+- [Small savings per publish, and the cost at 10 frames a second](1800-small-savings-per-publish.md)
+- [One-machine figures of releases 0.1.0 to 0.2.1](1801-one-machine-figures-of-earlier-releases.md)
 
 ### Reading, listing and deleting
 
