@@ -19,6 +19,8 @@ from posix_support import run_command
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build-thread"
 REPORT_SEPARATOR = 18 * "="
+# A symbolizer would stall the node for longer than its lease. Pass the offsets to addr2line.
+SANITIZER_OPTIONS = "exitcode=0 symbolize=0"
 
 pytestmark = pytest.mark.skipif(not BUILD_DIRECTORY.exists(), reason="scripts/test.sh builds it")
 
@@ -38,8 +40,7 @@ def is_finding(report):
 @contextlib.contextmanager
 def collect_reports(directory, monkeypatch):
     """Yields a list that afterwards has the reports of all processes that the block started."""
-    # A symbolizer would stall the node for longer than its lease. Pass the offsets to addr2line.
-    monkeypatch.setenv("TSAN_OPTIONS", f"log_path={directory}/report exitcode=0 symbolize=0")
+    monkeypatch.setenv("TSAN_OPTIONS", f"log_path={directory}/report {SANITIZER_OPTIONS}")
     reports = []
     try:
         yield reports
@@ -78,8 +79,11 @@ def increment_mapped_counter(path):
 
 def test_nodes_have_no_data_race(create_cluster, tmp_path, monkeypatch):
     monkeypatch.setattr(local_cluster, "WUTONG", BUILD_DIRECTORY / "wutong")
+    # The nodes report to their logs. With `log_path`, the first report opens a descriptor, whose
+    # number means another file in each thread that has its own table.
+    monkeypatch.setenv("TSAN_OPTIONS", SANITIZER_OPTIONS)
+    cluster = create_cluster()
     with collect_reports(tmp_path, monkeypatch) as reports:
-        cluster = create_cluster()
         (cluster.mounts[0] / "counter").write_bytes(bytes(1))
         (cluster.mounts[0] / "shot").mkdir()
         load = RecordedLoad(cluster, clients_per_node=1)
@@ -98,4 +102,6 @@ def test_nodes_have_no_data_race(create_cluster, tmp_path, monkeypatch):
         run_wutong("rm", "-r", cluster.mounts[1] / "shot")
         assert "shot" not in os.listdir(cluster.mounts[2])
         cluster.stop()
+        for index in range(cluster.node_count):
+            reports += filter(is_finding, cluster.read_log(index).split(REPORT_SEPARATOR))
     assert len(reports) == 0
