@@ -151,41 +151,11 @@ TEST_P(FarmCostTest, JobStart) {
       publish_counts.push_back(CO_TRY(co_await PublishFile(process, path, kFrameSize, "")));
       co_return {};
     });
-    fmt::print("RT {} mkdir {} {} publish {} {} calls {}\n", shot, GetMedian(mkdir_counts), std::ranges::max(mkdir_counts), GetMedian(publish_counts), std::ranges::max(publish_counts), CountCallsAtBusiestNode(call_counts));
     EXPECT_LE(std::ranges::max(mkdir_counts), 16);
     EXPECT_LE(std::ranges::max(publish_counts), 20);
     EXPECT_LE(CountCallsAtBusiestNode(call_counts), 10 * node_count_);
     RunFor(10s);
   }
-}
-
-TEST_P(FarmCostTest, Experiment) {
-  const auto run = [&](std::string label, std::string shot, bool stagger) {
-    std::vector<int64_t> counts;
-    int64_t calls = 0;
-    for (auto c : CountServedCalls()) calls -= c;
-    RunOnNodes([&](ModelProcess& process, size_t index) -> Task<Result<>> {
-      if (stagger) co_await Sleep(static_cast<int64_t>(index) * 200ms);
-      const std::string path = fmt::format("{}/{}{}", shot, label, index);
-      Log(LogLevel::kWarning, "TR start {} {}", label, index);
-      counts.push_back(CO_TRY(co_await PublishFile(process, path, kFrameSize, "")));
-      co_return {};
-    });
-    Log(LogLevel::kWarning, "TR end {}", label);
-    for (auto c : CountServedCalls()) calls += c;
-    fmt::print("RT {} median {} max {} calls {}\n", label, GetMedian(counts), std::ranges::max(counts), calls);
-  };
-  run("warm", "job", false);
-  RunFor(20s);
-  Call(0, &PathClient::MakeDirectory, "/job/a");
-  run("one-mkdir", "job/a", false);
-  run("again", "job/a", false);
-  RunFor(20s);
-  run("after-idle", "job/a", false);
-  RunFor(20s);
-  run("after-idle-staggered", "job/a", true);
-  Call(0, &PathClient::MakeDirectory, "/job/b");
-  run("one-mkdir-staggered", "job/b", true);
 }
 
 // Each node publishes files into one directory, which one node lists. It then writes a marker into

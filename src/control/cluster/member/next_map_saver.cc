@@ -36,7 +36,7 @@ bool NextMapSaver::UsesSystemDisk(const ClusterMap& installed) const {
 }
 
 bool NextMapSaver::IsSaveNeeded(const ClusterMap& installed) const {
-  return UsesSystemDisk(installed) || (!getenv("X_NOSAVE") && !options_.disks->ListMapDisks().empty());
+  return UsesSystemDisk(installed) || !options_.disks->ListMapDisks().empty();
 }
 
 Task<Result<>> NextMapSaver::SaveMap(const ClusterMap& installed, ClusterMap next) {
@@ -81,7 +81,7 @@ bool NextMapSaver::CanSaveDeltas(const ClusterMap& installed,
     return snapshot->disk.lock() == disk && !snapshot->is_unusable;
   };
   return installed.feature_level >= kSavedDeltasFeatureLevel && installed.epoch == saved_epoch_ &&
-         SumSizes(saved_deltas_.deltas) < (getenv("X_LONG") ? 8 : 1) * kMaxSavedDeltaBytes &&
+         SumSizes(saved_deltas_.deltas) < kMaxSavedDeltaBytes &&
          SumSizes(deltas) < kMaxBlockSize / 2 && !UsesSystemDisk(installed) &&
          std::ranges::equal(options_.disks->ListMapDisks(), snapshots_, has_snapshot);
 }

@@ -29,7 +29,6 @@ bool ShouldStripe(const Session& session, const CachedInode& directory,
       session.loop.GetTime() >= directory.last_write_lock_time + kContentionWindow) {
     return false;
   }
-  if (getenv("X_STRIPE") && directory.inode.inline_bucket.entries.empty()) return true;
   const bool is_for_writer = (release.requested & lock::kIntentWrite) != 0 &&
                              ((release.requested & lock::kWrite) == 0 || release.has_fallback);
   const bool is_for_poller = release.is_polled && (release.requested & lock::kWrite) == 0;

@@ -41,7 +41,7 @@ bool CanReportStoredTimes(const Session& session, const LockedInode& locked) {
 }
 
 bool MayEstimate(const Session& session, const DirectoryTimeState& state) {
-  return getenv("X_NOQUERY") || state.has_permit || state.has_logged_change || !HasTimeMaster(session);
+  return state.has_permit || state.has_logged_change || !HasTimeMaster(session);
 }
 
 void InvalidateStoredTimes(Session& session, CachedInode& directory) {
@@ -266,7 +266,7 @@ Task<Result<std::optional<QueriedTime>>> QueryDirectoryTime(Session& session,
     co_return QueriedTime{request_time};
   }
   state.is_unsettled = false;
-  if (++state.settled_answer_count == (getenv("X_ONE") ? 1 : kMaxSettledAnswerCount)) {
+  if (++state.settled_answer_count == kMaxSettledAnswerCount) {
     state.settled_answer_count = 0;
     session.locks.RequestUpgrade(directory.number, lock::kModeS);
   }

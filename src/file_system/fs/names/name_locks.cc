@@ -23,10 +23,6 @@ bool NeedsInodeWrite(const Inode& directory) {
   return !directory.IsStriped() || directory.has_explicit_time;
 }
 
-Task<> PrefetchBucket(Session& session, LockedInode directory, BlockNumber number) {
-  std::ignore = co_await LockBucket(session, *directory.cached, number);
-}
-
 }  // namespace
 
 NameLocks::NameLocks(Session& session, std::initializer_list<NameRequest> requests,
@@ -38,14 +34,6 @@ NameLocks::NameLocks(Session& session, std::initializer_list<NameRequest> reques
 Task<Result<>> NameLocks::Acquire() {
   for (const Slot& slot : slots_) {
     if (slot.request.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
-  }
-  for (const Slot& slot : slots_) {
-    const InodeNumber parent = slot.request.parent;
-    if (!getenv("X_PREFETCH") || (session_.locks.GetRights(parent) & lock::kIntentWrite) != 0) continue;
-    auto locked = TryLockInode(session_, {parent, lock::kModeIS});
-    if (!locked || !locked->GetInode().IsDirectory() || NeedsInodeWrite(locked->GetInode()) || expects_competitors_) continue;
-    const BlockNumber number = GetBucketNumber(locked->GetInode(), slot.request.name);
-    session_.membership.GetScope().Spawn(PrefetchBucket(session_, std::move(*locked), number));
   }
   InodeMap<lock::LockRights> children;
   for (;;) {

@@ -1,7 +1,5 @@
 #include "fuse/file_locks/lock_holders.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 
 #include "fuse/handover/saved_state.h"
@@ -56,10 +54,6 @@ void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
     held->slot = store_->AllocateSlot();
     MirrorHolder(held->slot, lock.handle, lock.owner);
     held->grant_time = context_.loop.GetTime();
-  }
-  for (const ThreadId id : {record.locker_id, record.opener_id}) {
-    const rlimit tag{(uint64_t{1} << 62) + std::to_underlying(id), RLIM_INFINITY};
-    if (id != ThreadId::kInvisible) prlimit(std::to_underlying(id), RLIMIT_LOCKS, &tag, nullptr);
   }
   held->users = record.GetUsers(lock.handle);
   store_->StoreRecord(held->slot, record);

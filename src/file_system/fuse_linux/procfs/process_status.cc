@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/xattr.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -146,14 +145,6 @@ std::vector<ThreadId> ListAncestors(ThreadId thread_id) {
       if (process_id.empty()) break;
       ancestors.push_back(ThreadId{process_id.front()});
       next_id = ThreadId{status.GetNumbers("PPid").at(0)};
-    }
-  }
-  for (const ThreadId id : auto(ancestors)) {
-    rlimit tag{};
-    if (prlimit(std::to_underlying(id), RLIMIT_LOCKS, nullptr, &tag) != 0) continue;
-    const ThreadId holder_id{static_cast<uint32_t>(tag.rlim_cur)};
-    if (tag.rlim_cur >> 32 == 1 << 30 && std::ranges::count(ancestors, holder_id) == 0) {
-      ancestors.push_back(holder_id);
     }
   }
   return ancestors;
