@@ -156,6 +156,8 @@ struct RenameRequest {
   InodeNumber target_parent = 0;
   std::string target_name;
   RenameMode mode = RenameMode::kReplace;
+  // Called before a rename that peers can already see waits for their kernels.
+  std::function<void()> prepare_peer_wait;
 };
 
 struct RenameOutcome {

@@ -188,6 +188,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           co_return co_await RenameEntry(session, request, pending);
         });
     if (outcome && !refreshes.empty()) {
+      if (request.prepare_peer_wait) request.prepare_peer_wait();
       std::ignore = co_await runner_.Run<void>(
           [&](Session& session) { return RefreshPeers(session, refreshes); });
     }

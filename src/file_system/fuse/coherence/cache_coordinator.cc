@@ -419,8 +419,8 @@ Task<> CacheCoordinator::DropPages(InodePointer record, uint64_t offset, uint64_
 
 void CacheCoordinator::ExpireSuspectEntries(const EntryList& entries) {
   for (const auto& entry : entries) {
-    if (const InodePointer record = policy_.inodes.FindRecord(entry->node))
-      record->suspect_entry = entry;
+    const InodePointer record = policy_.inodes.FindRecord(entry->node);
+    if (record && !entry->is_pending_move) record->suspect_entry = entry;
   }
   for (auto first = entries.begin(); first != entries.end();) {
     const FuseNodeId directory = (*first)->key.parent;

@@ -507,10 +507,15 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
   const EntryKey source{request.node, request.arguments.ReadName()};
   const EntryKey target{FuseNodeId{arguments.newdir}, request.arguments.ReadName()};
   request.changed_keys = {source, target};
-  const fs::RenameRequest rename{request.inode, source.name,
-                                 policy.nodes.ResolveNode(target.parent), target.name,
-                                 CO_TRY(ParseRenameFlags(arguments.flags))};
+  fs::RenameRequest rename{request.inode, source.name, policy.nodes.ResolveNode(target.parent),
+                           target.name, CO_TRY(ParseRenameFlags(arguments.flags))};
   const bool is_exchange = rename.mode == fs::RenameMode::kExchange;
+  rename.prepare_peer_wait = [&] {
+    const TimePoint now = context.loop.GetTime();
+    context.cache.ExpireSuspectEntries(policy.entries.SuspectPendingMove(source, target, now));
+    if (!is_exchange) return;
+    context.cache.ExpireSuspectEntries(policy.entries.SuspectPendingMove(target, source, now));
+  };
   RecordKernelCheck(context, request, source.parent);
   if (target.parent != source.parent) RecordKernelCheck(context, request, target.parent);
   const NodeIdTable::NodeList source_nodes = FindKernelNodes(context, request, source);
@@ -560,6 +565,7 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
         ExpireName(context, {node, key.name});
       }
     }
+    rename.prepare_peer_wait();
     co_await context.file_system.ReleaseRenamedFile(outcome.moved_inode);
   }
 

@@ -55,7 +55,7 @@ std::shared_ptr<CachedEntry> EntryTable::FindEntry(const EntryKey& key) const {
     return found->second;
   }
   const auto suspect = std::ranges::find_if(suspect_entries, [&key](const auto& entry) {
-    return !entry->has_ended && entry->key == key;
+    return !entry->has_ended && !entry->is_pending_move && entry->key == key;
   });
   return suspect == suspect_entries.end() ? nullptr : *suspect;
 }
@@ -87,6 +87,17 @@ EntryList EntryTable::SuspectAllEntries(TimePoint now) {
     for (const auto& [name, entry] : directory.covered_entries) entries.push_back(entry);
   }
   return SuspectEntries(entries, now);
+}
+
+EntryList EntryTable::SuspectPendingMove(const EntryKey& source, const EntryKey& target,
+                                         TimePoint now) {
+  const std::shared_ptr<CachedEntry> entry = FindEntry(source);
+  if (!entry || !entry->MayBeValid(now)) return {};
+  const auto moved = std::make_shared<CachedEntry>(*entry);
+  moved->key = target;
+  moved->is_pending_move = true;
+  directories_[target.parent].suspect_entries.push_back(moved);
+  return {moved};
 }
 
 EntryList EntryTable::SuspectEntries(const EntryList& entries, TimePoint now) {

@@ -15,6 +15,7 @@ struct CachedEntry {
   EntryKey key;
   FuseNodeId node = FuseNodeId::kNone;  // kNone if the name is absent.
   bool has_ended = false;               // The kernel has expired, removed or moved the entry.
+  bool is_pending_move = false;         // See EntryTable::SuspectPendingMove.
   Duration timeout{};
   TimePoint expiry;  // Of the replies that have been applied and removed from `calls`.
   CallList calls;
@@ -42,6 +43,10 @@ class EntryTable {
   EntryList SuspectEntryOfNode(FuseNodeId node, TimePoint now);
   EntryList SuspectEntriesIn(FuseNodeId directory, bool includes_present_names, TimePoint now);
   EntryList SuspectAllEntries(TimePoint now);
+  // An unanswered rename will move the entry of `source` to `target` with its timeout, and a path
+  // walk that waits for the lock of the target's parent will then use it. So a suspect copy blocks
+  // that parent from now on. FindEntry omits the copy.
+  EntryList SuspectPendingMove(const EntryKey& source, const EntryKey& target, TimePoint now);
 
   // The reply of `call` makes the kernel remove or replace the entry of `key`. Returns that entry,
   // or null. `child` is the inode that gains or loses the name.

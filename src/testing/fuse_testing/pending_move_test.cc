@@ -1,0 +1,73 @@
+// A rename that peers can see waits before its reply, which moves the kernel's entry with its
+// timeout. A peer replaces the target meanwhile.
+#include "fuse_testing/model_process.h"
+#include "fuse_testing/scripted_farm.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr size_t kRefreshedPeer = 2;
+
+class SlowKernelCache final : public fs::KernelCache {
+ public:
+  void InvalidateInode(fs::InodeNumber /*inode*/) override {}
+  void InvalidateAbsences(fs::InodeNumber /*directory*/) override {}
+  void InvalidateName(fs::InodeNumber /*inode*/) override {}
+  Task<> RefreshInode(fs::InodeNumber /*inode*/) override { co_await Sleep(300ms); }
+};
+
+TEST(PendingMoveTest, PathWalkFindsDirectoryThatReplacedTheMovedOne) {
+  SlowKernelCache slow_cache;
+  ScriptedFarm farm(SystemCall::kRename);
+  ModelProcess renamer(farm.GetKernel(), /*uid=*/0);
+  ModelProcess walker(farm.GetKernel(), /*uid=*/0);
+  for (const char* path : {"/a/shot", "/b/shot"}) {
+    farm.Call(kPeer, &PathClient::MakeDirectory, path);
+  }
+  farm.RunFor(2s);
+  farm.Call(kRefreshedPeer, &PathClient::GetAttributes, "/a/shot");
+  farm.GetFileSystem(kRefreshedPeer).SetKernelCache(&slow_cache);
+  for (const char* path : {"a/shot", "b", "a/shot", "b", "a/shot", "b"}) {
+    ASSERT_TRUE(farm.RunTask(kMountedNode, renamer.GetPathStatus(path)));
+  }
+
+  const auto rename = farm.StartTask(kMountedNode, renamer.RenamePath("a/shot", "b/shot"));
+  farm.RunFor(50ms);
+  farm.Call(kPeer, &PathClient::RemoveDirectory, "/b/shot");
+  farm.Call(kPeer, &PathClient::MakeDirectory, "/b/shot");
+  farm.Call(kPeer, &PathClient::WriteFile, "/b/shot/frame", "new");
+  ASSERT_FALSE(rename->has_value());
+  EXPECT_EQ(GetErrno(farm.RunTask(kMountedNode, walker.GetPathStatus("b/shot/frame"))), 0);
+  EXPECT_TRUE(farm.WaitForCall(rename));
+}
+
+TEST(PendingMoveTest, EarlyReleaseOfFileBlocksTargetDirectory) {
+  ScriptedFarm farm(SystemCall::kRename, {true, true}, /*node_count=*/6);
+  ModelProcess renamer(farm.GetKernel(), /*uid=*/0);
+  farm.Call(kPeer, &PathClient::WriteFile, "/a/frame", "old");
+  farm.GetMachine(kMountedNode).GetNetwork().SetExtraLatency(50ms);
+  const NodeId node = farm.GetMembership(kMountedNode).GetNodeId();
+  ASSERT_TRUE(farm.WaitUntil([&] { return farm.GetLatestMap().nodes.at(node).slowness.IsSlow(); }));
+  farm.RunFor(5s);
+  for (const char* path : {"b", "b", "a/frame", "a/frame", "a/frame"}) {
+    ASSERT_TRUE(farm.RunTask(kMountedNode, renamer.GetPathStatus(path)));
+  }
+  const FuseNodeId parent =
+      farm.RunTask(kMountedNode, renamer.ResolvePath("b")).value()->inode->node;
+
+  const auto rename = farm.StartTask(kMountedNode, renamer.RenamePath("a/frame", "b/frame"));
+  bool was_blocked = false;
+  ASSERT_TRUE(farm.GetSimulator().RunUntil(
+      [&] {
+        for (const auto& entry :
+             farm.GetMount().GetState().policy.entries.ListSuspectEntries(parent)) {
+          was_blocked |= entry->is_pending_move;
+        }
+        return rename->has_value();
+      },
+      1min));
+  EXPECT_TRUE(was_blocked);
+}
+
+}  // namespace
+}  // namespace wutong::fuse
