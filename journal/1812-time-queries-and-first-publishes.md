@@ -6,7 +6,7 @@ The variants are in the commit "Prototype a tag for orphans, and cheaper first p
 
 **Problem.** In the main job [on 400 machines](1761-burst-on-400-machines.md), the queries of a directory's time had not fallen, and seemed to bound the rate.
 
-**Most are not on its path.** The counters were cumulative, and included earlier cases. The job itself sent 54,780, which is 4% of its calls, and 7,923 to the busiest master. That also spans the benchmark's barriers and its final verification.
+**Most are not on its path.** That figure included the preceding burst. The job itself sent 54,780, which is 4% of its calls, and 7,923 to the busiest master. That also spans the benchmark's barriers and its final verification.
 A trace of the same job on 48 nodes of one machine, in 8 directories, shows when they are sent:
 
 | Phase | Directory | Queries | For each node and directory |
