@@ -24,8 +24,8 @@ mapping[0]
 
 
 def kill_aborter(watchdog):
-    """Its descriptor 3 is the other end of the pipe that the watchdog has as descriptor 9."""
-    pipe = os.readlink(f"/proc/{watchdog}/fd/9")
+    """Its descriptor 3 is the other end of the pipe that the watchdog has as descriptor 11."""
+    pipe = os.readlink(f"/proc/{watchdog}/fd/11")
     assert pipe.startswith("pipe:")
     for pid in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError):

@@ -16,6 +16,7 @@ import pytest
 
 from local_cluster import WUTONG, read_mount_table, run_wutong, wait_until
 from posix_support import get_errno, requires_root, run_command
+from test_connection_aborter import kill_aborter
 
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
@@ -117,7 +118,7 @@ def test_lookup_in_progress_at_unmount_keeps_nested_mount(propagating_cluster):
         assert get_errno(view.write_text, "overwritten") == errno.EROFS
 
 
-def fail_lookup_by_crash(cluster, name, kills_watchdog=False):
+def fail_lookup_by_crash(cluster, name, kills_watchdog=False, kills_aborter=False):
     """Kills node 2 during a lookup of the file `name`, so that the kernel detaches its mounts."""
     (cluster.mounts[1] / name).write_text("Takes the file's lock.")
     os.stat(cluster.mounts[2])
@@ -125,6 +126,8 @@ def fail_lookup_by_crash(cluster, name, kills_watchdog=False):
     with (cluster.keep_nodes_paused(1),
           subprocess.Popen(["stat", cluster.mounts[2] / name]) as caller):
         wait_until(lambda: cluster.get_metrics(2)["fuse_lookup_requests_total"] > lookup_count)
+        if kills_aborter:
+            kill_aborter(*cluster.list_watchdogs(2))
         if kills_watchdog:
             cluster.pause_node(2)
             os.kill(*cluster.list_watchdogs(2), signal.SIGKILL)
@@ -160,13 +163,17 @@ def test_view_stays_dead_if_crash_has_detached_its_nested_mount(propagating_clus
 
 
 @requires_root
-@pytest.mark.parametrize("kills_watchdog", [False, True])
-def test_nested_mount_of_host_fails_after_crash_has_detached_it(cluster, tmp_path, kills_watchdog):
+@pytest.mark.parametrize("kills_watchdog, kills_aborter",
+                         [(False, False), (True, False), (True, True)])
+def test_nested_mount_of_host_fails_after_crash_has_detached_it(cluster, tmp_path, kills_watchdog,
+                                                                kills_aborter):
     path = cluster.mounts[2] / "asset"
     for file_path in (path, tmp_path / "local"):
         file_path.touch()
     run_command("mount", "--bind", tmp_path / "local", path)
-    fail_lookup_by_crash(cluster, "asset", kills_watchdog)
+    if kills_aborter:
+        wait_until((cluster.get_node_directory(2) / "nested-mounts.own").exists)
+    fail_lookup_by_crash(cluster, "asset", kills_watchdog, kills_aborter)
     cluster.start_node(2)
     wait_until(lambda: cluster.is_node_ready(2))
     assert get_errno(path.write_text, "local") == errno.ENOTCONN

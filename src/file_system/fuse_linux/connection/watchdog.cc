@@ -48,6 +48,8 @@ constexpr int kNodeExitSignal = SIGUSR1;
 // A node has one connected mount at a time.
 std::atomic<const Watchdog*> current_watchdog = nullptr;
 int process_exit_socket = -1;
+// In the watchdog process.
+std::atomic<bool> has_node_exited = false;
 
 // Only the node arms the timer, and it then ends its grants itself.
 bool IsTimerArmed() {
@@ -142,6 +144,7 @@ struct NodeExitHandler {
   // request the node has not read. It would keep the connection open and the process unreaped, so
   // that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
   [[noreturn]] void HandleNodeExit() {
+    has_node_exited = true;
     Device device(device_fd);
     // A caller whose change fails must not find the state from before it in the kernel's caches.
     if (invalidates) {
@@ -202,6 +205,7 @@ Result<> RunWatchdog() {
   const auto dropper = std::make_shared<PageDropper>(device.Get());
   TRY(StartNodeExitHandler(
       std::make_shared<NodeExitHandler>(device.Get(), table, open_files, dropper)));
+  std::thread([record = ReadExitState().record] { record.TrackOwnView(has_node_exited); }).detach();
   std::thread([open_files, dropper] {
     for (uint64_t count = 0; read(kLeaseTimerDescriptor, &count, sizeof(count)) > 0;) {
       if (IsRuleEnabled("watchdog")) dropper->StartDrops(open_files->ListGrants());

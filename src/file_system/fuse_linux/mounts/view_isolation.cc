@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 
 #include <thread>
@@ -21,6 +22,11 @@ using real_runtime::OwnedDescriptor;
 
 constexpr char kOwnViewKey[] = "own";
 
+// Bounds the cost of TrackOwnView on a host whose other mounts change often.
+constexpr std::chrono::seconds kMinTrackingInterval{5};
+
+Path GetOwnViewPath(Path record_path) { return record_path += ".own"; }
+
 // The name that ReadMountStacks expects in a directory.
 Path GetMountTablePath(const Path& record_path) { return record_path.parent_path() / "mountinfo"; }
 
@@ -36,6 +42,13 @@ std::string EncodeView(const std::string& key, const MountView& view) {
     record += key + '\0' + nested.path.native() + '\0';
   }
   return record;
+}
+
+// Returns the record of the node's own view after an exit that no call of Save has followed.
+std::string ReadOwnViewRecord(const Path& mount_point, const Path& record_path) {
+  const MountStacks copy = ReadMountStacks(record_path.parent_path());
+  if (copy.empty()) return host::ReadWholeFile(GetOwnViewPath(record_path)).value_or("");
+  return EncodeView(kOwnViewKey, GetMountView(copy, mount_point));
 }
 
 void StoreRecord(const Path& path, const std::string& record) {
@@ -148,13 +161,24 @@ void NestedMountRecord::Save(const std::atomic<bool>& is_late) const {
   if (!is_late) StoreRecord(record_path, record);
 }
 
+void NestedMountRecord::TrackOwnView(const std::atomic<bool>& is_stopped) const {
+  const OwnedDescriptor table(open(GetOwnProcessPath("mountinfo").c_str(), O_RDONLY | O_CLOEXEC));
+  pollfd change{.fd = table.Get(), .events = POLLPRI};
+  for (std::optional<std::string> stored;; poll(&change, 1, /*timeout=*/-1)) {
+    const std::string record =
+        EncodeView(kOwnViewKey, GetMountView(ReadMountStacks(), mount_point));
+    if (is_stopped) return;
+    if (std::exchange(stored, record) != record) StoreRecord(GetOwnViewPath(record_path), record);
+    std::this_thread::sleep_for(kMinTrackingInterval);
+  }
+}
+
 std::vector<Path> NestedMountRecord::DisableIncompleteViews() const {
   if (!host::IsPathPresent(record_path)) return {};
   const std::string record = host::ReadWholeFile(record_path).value_or("");
-  const MountView copied_view =
-      GetMountView(ReadMountStacks(record_path.parent_path()), mount_point);
-  const std::vector<std::string> fields = absl::StrSplit(
-      record.empty() ? EncodeView(kOwnViewKey, copied_view) : record, '\0', absl::SkipEmpty());
+  const std::vector<std::string> fields =
+      absl::StrSplit(record.empty() ? ReadOwnViewRecord(mount_point, record_path) : record, '\0',
+                     absl::SkipEmpty());
   std::map<std::string, std::set<Path>> paths;
   for (size_t index = 0; index + 1 < fields.size(); index += 2) {
     paths[fields[index]].insert(fields[index + 1]);
