@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "fs/quotas/quota_rules.h"
+#include "fs/snapshots/snapshot_client.h"
 #include "sim/small_farm.h"
 #include "usage/quota_service.h"
 
@@ -97,6 +98,9 @@ TEST(QuotaTest, StopsOnlyNewFilesOfItsOwnTree) {
   EXPECT_EQ(GetErrno(farm.TryCall(1, &PathClient::MakeDirectory, "/show/d2")), EDQUOT);
   EXPECT_EQ(GetErrno(farm.TryCall(1, &PathClient::Write, frame, fs::kUnlimitedFilePrefixSize, "x")),
             EDQUOT);
+  EXPECT_EQ(GetErrno(farm.RunTask(
+                1, farm.GetFileSystem(1).Allocate(frame, 0, fs::kUnlimitedFilePrefixSize, 1))),
+            EDQUOT);
   farm.Call(1, &PathClient::Write, frame, 0, "frame");
   farm.Call(1, &PathClient::Close, frame);
   farm.Move("/show/d0/.tmp", "/show/d0/frame");
@@ -175,6 +179,39 @@ TEST(QuotaTest, LinkOutsideEveryQuotaChangesNothing) {
   farm.Call(1, &PathClient::Link, "/outside", "/show/frame");
   farm.Call(1, &PathClient::Unlink, "/outside");
   EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+}
+
+// `ln -f` and rsync make a link under a temporary name, and rename it.
+TEST(QuotaTest, RenameOfALinkOutsideEveryQuotaChangesNothing) {
+  QuotaFarm farm;
+  for (const char* path : {"/show", "/free"}) farm.MakeTree(path, 0);
+  farm.SetQuota("/show", kGiB);
+  farm.RunFor(kMaxLag);
+  farm.Call(1, &PathClient::Link, "/show/1", "/free/.tmp");
+  farm.Move("/free/.tmp", "/free/link");
+  farm.Call(1, &PathClient::Link, "/show/2", "/link");
+  farm.Call(1, &PathClient::Rename, "/free/0", "/link", fs::RenameMode::kExchange);
+  EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+
+  farm.Move("/show/1", "/free/moved");
+  EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+}
+
+TEST(QuotaTest, SnapshotsAreNotCounted) {
+  QuotaFarm farm;
+  farm.MakeTree("/show", 1);
+  farm.SetQuota("/show", kGiB);
+  farm.RunFor(kMaxLag);
+  const fs::SnapshotClient client([&farm](Buffer request) {
+    return farm.GetFileSystem(0).CallSnapshotService(std::move(request));
+  });
+  ASSERT_TRUE(
+      farm.RunTask(0, client.ChangeSnapshots(cluster::CreateSnapshot{.id = 1, .name = "first"})));
+  farm.Call(1, &PathClient::Unlink, "/show/2");
+  farm.Call(1, &PathClient::WriteFile, "/show/d0/2", "shorter");
+  farm.Move("/show/d1", "/moved");
+  EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+  farm.ExpectClean();
 }
 
 TEST(QuotaTest, EnclosingQuotaIncludesAndLimitsNestedOnes) {

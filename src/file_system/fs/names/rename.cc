@@ -91,10 +91,12 @@ Result<> CheckRenamePermission(const RenameRequest& request, const NameLocks& na
 wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameLocks& names,
                            CachedInode& source, CachedInode* target) {
   Change change(session);
+  const Inode& source_parent = names.GetLocked(request.source_parent).GetInode();
+  const Inode& target_parent = names.GetLocked(request.target_parent).GetInode();
   if (request.mode == RenameMode::kExchange) {
     names.SetEntry(change, kSource, target->number, target->inode.status.mode & S_IFMT);
-    UpdateExclusion(*target, names.GetLocked(request.source_parent).GetInode());
-    InheritQuota(session, target->inode, names.GetLocked(request.source_parent).GetInode());
+    UpdateExclusion(*target, source_parent);
+    TagMovedLink(session, target->inode, target_parent, source_parent);
     MoveInode(session, change, *target, request.source_parent, request.source_name);
   } else {
     names.SetEntry(change, kSource, 0);
@@ -103,8 +105,8 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
     }
   }
   names.SetEntry(change, kTarget, source.number, source.inode.status.mode & S_IFMT);
-  UpdateExclusion(source, names.GetLocked(request.target_parent).GetInode());
-  InheritQuota(session, source.inode, names.GetLocked(request.target_parent).GetInode());
+  UpdateExclusion(source, target_parent);
+  TagMovedLink(session, source.inode, source_parent, target_parent);
   MoveInode(session, change, source, request.target_parent, request.target_name);
   return change.Commit();
 }

@@ -44,4 +44,13 @@ void InheritQuota(Session& session, Inode& child, const Inode& parent) {
   }
 }
 
+void TagMovedLink(Session& session, Inode& child, const Inode& source, const Inode& target) {
+  // The file may count for another of its links. While `source` is marked, its tag does not tell.
+  const bool counts_elsewhere = !child.IsDirectory() && child.status.link_count > 1 &&
+                                source.quota.retag_version == 0 &&
+                                NeedsRetagging(session, child, source);
+  if (counts_elsewhere && GetTable(session).GetActiveId(target.quota.id) == 0) return;
+  InheritQuota(session, child, target);
+}
+
 }  // namespace wutong::fs

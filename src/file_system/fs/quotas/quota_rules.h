@@ -17,7 +17,9 @@ Result<> CheckQuotaForWrite(const Session& session, const Inode& file, uint64_t 
 void TagNewLink(const Session& session, Inode& child, const Inode& parent);
 // Whether `child` counts toward another quota than its directory `parent` passes on.
 bool NeedsRetagging(const Session& session, const Inode& child, const Inode& parent);
-// Call when `child` moves to `parent`. The entries of a directory follow in the background.
+// Gives `child` the tag of `parent`. The entries of a directory follow in the background.
 void InheritQuota(Session& session, Inode& child, const Inode& parent);
+// Call when a link of `child` is renamed from the directory `source` to `target`.
+void TagMovedLink(Session& session, Inode& child, const Inode& source, const Inode& target);
 
 }  // namespace wutong::fs
