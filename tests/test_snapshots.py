@@ -129,3 +129,7 @@ def test_bad_requests_name_their_cause(cluster):
     assert "only for root" in result.stderr
     (snapshot,) = json.loads(run_wutong("snapshot", "list", farm, "--json").stdout)
     assert (snapshot["name"], snapshot["state"]) == ("first", "ready")
+
+    assert "is not a number" in run_wutong("snapshot", "schedule", farm, "--daily", "",
+                                           check=False).stderr
+    assert "daily: 10\n" in run_wutong("snapshot", "schedule", farm, "--daily", "010").stdout

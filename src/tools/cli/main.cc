@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include "base/release.h"
@@ -12,6 +13,21 @@ namespace {
 void AddBundledProgramsToPath() {
   const char* path = std::getenv("PATH");
   setenv("PATH", fmt::format("/usr/libexec/wutong:{}", path ? path : "/usr/bin:/bin").c_str(), 1);
+}
+
+// CLI11 would read "010" as octal, and an empty value as 0 or as an omitted option.
+void ParseIntegersAsDecimal(CLI::App& command) {
+  const auto normalize = [](std::string text) {
+    if (text.empty()) throw CLI::ValidationError("an empty value is not a number");
+    while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) text.erase(0, 1);
+    return text;
+  };
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    const std::string type = type_name.substr(0, type_name.find(':'));
+    if (type == "INT" || type == "UINT" || type == "N") option->transform(normalize);
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) ParseIntegersAsDecimal(*subcommand);
 }
 
 }  // namespace
@@ -46,6 +62,7 @@ int main(int argc, char** argv) {
   wutong::cli::AddAcceptLossCommand(app);
   wutong::cli::AddInterruptedCommand(app);
   wutong::bench::AddBenchCommands(app, exit_code);
+  ParseIntegersAsDecimal(app);
   // CLI11 would take "++" as the end of a subcommand. Only a path can have that value.
   std::string escaped_path = "./++";
   std::replace_if(
