@@ -78,3 +78,24 @@ def test_absent_workstation_does_not_keep_feature_level(create_cluster, monkeypa
     monkeypatch.setattr(local_cluster, "WUTONG", WUTONG)
     cluster.start_node(3)
     verify_files(cluster.mounts[3], files)
+
+
+@pytest.mark.skipif(not LAST_RELEASE.exists(), reason="scripts/build-releases.sh builds it")
+def test_new_commands_fail_until_every_node_is_upgraded(create_cluster, monkeypatch):
+    monkeypatch.setattr(local_cluster, "WUTONG", LAST_RELEASE)
+    cluster = create_cluster(3, disk_size="256M")
+    monkeypatch.setattr(local_cluster, "WUTONG", WUTONG)
+    farm = cluster.mounts[0]
+
+    def check_refusals(cause):
+        for arguments in [("snapshot", "create", farm, "first"), ("snapshot", "df", farm),
+                          ("quota", "set", farm, "--size=1G"), ("du", farm),
+                          ("snapshot", "mkdir-excluded", farm / "cache")]:
+            result = run_wutong(*arguments, check=False, timeout=60)
+            assert result.returncode == 1 and cause in result.stderr, result.stderr
+        assert list(farm.iterdir()) == []
+
+    check_refusals("the node runs an earlier release")
+    cluster.stop_node(0)
+    cluster.start_node(0)
+    check_refusals("upgrade every node")

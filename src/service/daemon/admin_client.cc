@@ -41,8 +41,11 @@ Result<monitor::Json> CallNode(const host::Path& runtime_directory, std::string_
                      runtime_directory.string(), timeout / 1s);
   }
   if (response.contains("result")) return std::move(response["result"]);
-  return std::unexpected(
-      Error{response.value("code", ErrorCode::kIo), response.value("error", "")});
+  Error error{response.value("code", ErrorCode::kIo), response.value("error", "")};
+  if (error.message.starts_with("unknown command")) {
+    error.message += ": the node runs an earlier release; restart it with this one";
+  }
+  return std::unexpected(std::move(error));
 }
 
 // JSON holds only UTF-8.

@@ -169,11 +169,16 @@ Task<Result<>> PrintDifferences(const fs::SnapshotClient& client,
   co_return {};
 }
 
+// Reports a caller without permission, and a node of an earlier release.
+Result<> CheckSnapshotService(const host::Path& runtime_directory) {
+  TRY(daemon::CallNode(runtime_directory, "snapshot",
+                       daemon::EncodeAsJson(Encode(fs::SnapshotRequest()))));
+  return {};
+}
+
 Result<> MountSnapshots(const SnapshotArguments& arguments) {
   const fs::SnapshotClient client = TRY(ConnectClient(arguments));
-  // Reports a caller without permission, and a node of an earlier release.
-  TRY(daemon::CallNode(TRY(daemon::FindServingNode(arguments.mount_point)), "snapshot",
-                       daemon::EncodeAsJson(Encode(fs::SnapshotRequest()))));
+  TRY(CheckSnapshotService(TRY(daemon::FindServingNode(arguments.mount_point))));
   const real_runtime::OwnedDescriptor device = TRY(fuse::MountSnapshots(arguments.directory));
   if (!arguments.stays_in_foreground && ::daemon(/*nochdir=*/0, /*noclose=*/0) != 0) {
     return host::MakeSystemError("start a process for", arguments.directory);
@@ -184,12 +189,16 @@ Result<> MountSnapshots(const SnapshotArguments& arguments) {
 }
 
 Result<> MakeExcludedDirectory(const std::string& path) {
-  TRY(daemon::FindMount(host::Path(path).parent_path().empty() ? "."
-                                                               : host::Path(path).parent_path()));
+  const host::Path parent = host::Path(path).parent_path();
+  const daemon::MountEntry mount = TRY(daemon::FindMount(parent.empty() ? "." : parent));
+  // A node of an earlier release would store the attribute as an ordinary one.
+  TRY(CheckSnapshotService(mount.runtime_directory));
   if (mkdir(path.c_str(), 0777) != 0) return host::MakeSystemError("create", path);
   if (setxattr(path.c_str(), std::string(fs::kExclusionAttribute).c_str(), "", 0, 0) == 0)
     return {};
-  const auto error = host::MakeSystemError("exclude", path);
+  const bool is_unsupported = errno == EOPNOTSUPP;
+  auto error = host::MakeSystemError("exclude", path);
+  if (is_unsupported) error.error().message += "; upgrade every node first";
   rmdir(path.c_str());
   return error;
 }

@@ -68,7 +68,9 @@ Task<Result<bool>> HandleRequest(Session& session, ChangeSnapshotsRequest reques
 }
 
 Task<Result<SnapshotUsagePage>> HandleRequest(Session& session, SnapshotUsageRequest request) {
-  return MeasureSnapshots(session, std::move(request));
+  // A primary of an earlier release lacks the method, and the call would be repeated forever.
+  CO_TRY(cluster::CheckSnapshotFeatureLevel(session.membership.GetMap()));
+  co_return co_await MeasureSnapshots(session, std::move(request));
 }
 
 auto HandleRequest(Session& session, auto request) {
