@@ -34,7 +34,7 @@ def get_cpu_seconds(cluster: Path, node_count: int) -> float:
 
 
 def get_quota_file_count(tree: Path) -> int:
-    return json.loads(run_wutong("quota", "list", tree, "--json"))[0]["file_count"]
+    return int(json.loads(run_wutong("quota", "list", tree, "--json"))[0]["file_count"])
 
 
 def prepare_variant(variant: str, tree: Path) -> None:
