@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -112,6 +113,21 @@ def test_mount_is_read_only_and_has_the_permissions_of_its_moment(cluster, snaps
         run_wutong("snapshot", "delete", farm, "first", "--wait")
         assert get_errno(file.read) == errno.ESTALE
     assert os.listdir(snapshot_directory) == ["second"]
+
+
+def test_mount_is_readable_during_a_restart_of_its_node(cluster, snapshot_directory):
+    farm = cluster.mounts[0]
+    contents = os.urandom(600_000)
+    (farm / "frame").write_bytes(contents)
+    run_wutong("snapshot", "create", farm, "first")
+    run_wutong("snapshot", "mount", farm, snapshot_directory)
+    with ThreadPoolExecutor(1) as executor:
+        restart = executor.submit(cluster.restart_node, 0)
+        while not restart.done():
+            with open(snapshot_directory / "first" / "frame", "rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                assert file.read() == contents
+    restart.result()
 
 
 def test_bad_requests_name_their_cause(cluster):

@@ -9,27 +9,37 @@
 #include <array>
 
 namespace wutong::daemon {
+namespace {
 
-Result<monitor::Json> CallNode(const host::Path& runtime_directory, std::string_view command,
-                               monitor::Json arguments, Duration timeout) {
+Result<real_runtime::OwnedDescriptor> SendRequest(const host::Path& runtime_directory,
+                                                  const std::string& request, Duration timeout) {
   const AdminSocketAddress address = TRY(AdminSocketAddress::Open(runtime_directory));
-  const real_runtime::OwnedDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  real_runtime::OwnedDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const timeval native_timeout{timeout / 1s, timeout % 1s / 1us};
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(connection.Get(), SOL_SOCKET, option, &native_timeout, sizeof(native_timeout));
   }
-  arguments["command"] = command;
-  const std::string request = monitor::FormatJson(arguments);
   if (connect(connection.Get(), address.Get(), sizeof(address.address)) != 0 ||
       send(connection.Get(), request.data(), request.size(), MSG_NOSIGNAL) != std::ssize(request) ||
       shutdown(connection.Get(), SHUT_WR) != 0) {
     return host::MakeSystemError("reach the node process at", runtime_directory / kAdminSocketFile);
   }
+  return connection;
+}
+
+}  // namespace
+
+Result<monitor::Json> CallNode(const host::Path& runtime_directory, std::string_view command,
+                               monitor::Json arguments, Duration timeout) {
+  arguments["command"] = command;
+  const auto connection = SendRequest(runtime_directory, monitor::FormatJson(arguments), timeout);
+  // The kNotFound of an absent socket would mean that the node lacks what the request names.
+  if (!connection) return std::unexpected(Error{ErrorCode::kIo, connection.error().message});
   std::string text;
   std::array<char, 65536> chunk;
   while (true) {
     // With SO_RCVTIMEO, even a SIGSTOP and a SIGCONT make recv fail with EINTR.
-    const ssize_t size = TEMP_FAILURE_RETRY(recv(connection.Get(), chunk.data(), chunk.size(), 0));
+    const ssize_t size = TEMP_FAILURE_RETRY(recv(connection->Get(), chunk.data(), chunk.size(), 0));
     if (size <= 0) break;
     text.append(chunk.data(), size);
   }

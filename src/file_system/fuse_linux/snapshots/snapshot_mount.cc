@@ -17,10 +17,30 @@ namespace {
 
 // The node fetches nothing ahead for this mount, so the kernel's requests must overlap.
 constexpr size_t kReadAheadSize = 2 * kMiB;
+// How long a request waits for a node that has exited, as on its own mount after a crash.
+constexpr Duration kRestartTimeout = 5s;
+constexpr Duration kRetryInterval = 50ms;
+
+// Every request only reads, so one that the node's restart has interrupted can be repeated.
+Task<Result<std::string>> HandleWithRetries(SnapshotHandlers& handlers, DeviceMessage message) {
+  EventLoop& loop = co_await GetCurrentLoop();
+  std::optional<TimePoint> deadline;
+  for (;; co_await Sleep(kRetryInterval)) {
+    Result<std::string> reply = co_await handlers.HandleRequest(message);
+    if (reply) co_return reply;
+    const ErrorCode code = reply.error().code;
+    // A reply that the node's exit has truncated is corrupt too, so that is repeated once.
+    if (code == ErrorCode::kPosix || code == ErrorCode::kNotFound ||
+        (deadline && (code == ErrorCode::kCorrupt || loop.GetTime() >= *deadline))) {
+      co_return reply;
+    }
+    if (!deadline) deadline = loop.GetTime() + kRestartTimeout;
+  }
+}
 
 Task<> AnswerRequest(SnapshotHandlers& handlers, int device, DeviceMessage message) {
   const uint64_t unique = message.header.unique;
-  const Result<std::string> reply = co_await handlers.HandleRequest(std::move(message));
+  const Result<std::string> reply = co_await HandleWithRetries(handlers, std::move(message));
   if (reply) {
     WriteMessage(device, unique, 0, {{MakeByteSegment(*reply)}});
   } else if (reply.error().code == ErrorCode::kPosix && reply.error().posix_errno != 0) {
