@@ -168,6 +168,7 @@ Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenF
 Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
                                           const AttributeChanges& changes,
                                           PendingResult<Attributes>& pending) {
+  session.inode_prefetcher.RecordUpdate(inode);
   if (!changes.size) CO_TRY(co_await session.space.WaitForUpdateSpace(inode));
   if (changes.size > kMaxUncheckedInodeBytes) CO_TRY(co_await WaitForRemovalSpace(session, inode));
   // The kernel checks the owner of a directory whose entry it has cached without a request.
@@ -209,6 +210,7 @@ Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& f
 Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, const std::string& name,
                                        const std::optional<std::string>& value, int flags,
                                        PendingResult<void>& pending) {
+  session.inode_prefetcher.RecordUpdate(inode);
   SpaceReservation reservation;
   if (value) {
     reservation = CO_TRY(co_await session.space.Reserve(name.size() + value->size()));

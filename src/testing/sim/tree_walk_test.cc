@@ -20,6 +20,7 @@ struct WalkOptions {
   size_t max_depth = SIZE_MAX;
   std::string skipped_name;
   size_t batch_size = SIZE_MAX;  // Of entries that are read before the first is visited.
+  size_t update_count = 0;       // The walk changes the mode of this many entries.
 };
 
 // Makes the calls of find(1) or du(1), and counts those that wait for the network.
@@ -70,6 +71,11 @@ struct Walker {
         EXPECT_EQ(pieces.at(0).GetView(), GenerateBytes(entry.inode, kFileSize));
         co_await file_system.Close(file);
       }
+      if (paths.size() <= options.update_count) {
+        const TimePoint start_time = (co_await GetCurrentLoop()).GetTime();
+        co_await MakeCall(file_system.SetAttributes(entry.inode, {.mode = 0770}));
+        update_time += (co_await GetCurrentLoop()).GetTime() - start_time;
+      }
       if (descends) co_await WalkTree(entry.inode, path + "/" + entry.name, depth + 1);
     }
   }
@@ -78,6 +84,7 @@ struct Walker {
   WalkOptions options;
   std::multiset<std::string> paths;
   size_t wait_count = 0;
+  Duration update_time{};
 };
 
 class TreeWalkTest : public testing::Test {
@@ -152,6 +159,15 @@ TEST_P(SiblingOrderTest, PrefetchesLocksAndDataOfFilesThatAreRead) {
             50);
 }
 
+// Without prefetching, each update waits for the revocation of a peer's lock.
+TEST_P(SiblingOrderTest, PrefetchesExclusiveLocksOfFilesThatAreUpdated) {
+  CreateTree("", {}, 200);
+  const WalkOptions options{.looks_up_files = true, .order = GetParam(), .update_count = 200};
+  const Duration shared_time = RunWalk(options).update_time;
+  const Duration exclusive_time = RunWalk(options).update_time;
+  EXPECT_LT(shared_time, exclusive_time + 40 * 2 * kLatency);
+}
+
 INSTANTIATE_TEST_SUITE_P(, SiblingOrderTest,
                          testing::Values(WalkOptions::Order::kListing, WalkOptions::Order::kName,
                                          WalkOptions::Order::kInode));
@@ -160,6 +176,14 @@ TEST_F(TreeWalkTest, LookupsOfListedSubdirectoriesArePrefetched) {
   CreateTree("", std::array<size_t, 1>{200}, 0);
   EXPECT_LT(RunWalk({.looks_up_files = true, .max_depth = 0}).wait_count, 20);
   EXPECT_EQ(GetDirectoryPrefetchCount(), 0);
+}
+
+TEST_F(TreeWalkTest, FewUpdatesPrefetchFewExclusiveLocks) {
+  CreateTree("", {}, 200);
+  RunWalk({.looks_up_files = true});
+  const int64_t prefetch_count = farm_.SumMetric("fs_prefetched_inodes_total");
+  RunWalk({.looks_up_files = true, .update_count = 3});
+  EXPECT_LE(farm_.SumMetric("fs_prefetched_inodes_total") - prefetch_count, 5);
 }
 
 TEST_F(TreeWalkTest, PrefetchesNoDeeperThanTheWalk) {

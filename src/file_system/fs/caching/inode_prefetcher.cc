@@ -19,7 +19,7 @@ constexpr size_t kMaxSkippedDirectoryCount = 1;
 constexpr size_t kMaxSkippedNameCount = 3;
 // The sort blocks the event loop.
 constexpr size_t kMaxSortedNameCount = 8192;
-constexpr size_t kDataWindowSize = 8;
+constexpr size_t kRunWindowSize = 8;
 constexpr size_t kMinMatchCount = 2;
 constexpr size_t kWindowGrowthFactor = 8;
 constexpr size_t kMaxWindowSize = 128;
@@ -79,6 +79,15 @@ void InodePrefetcher::Entries::DropOlderHalf() {
   }
 }
 
+std::span<const InodeNumber> InodePrefetcher::FileRun::AddFile(const Entries& files,
+                                                               InodeNumber file) {
+  if (files.last_inode != file || std::exchange(last_file, file) == file) return {};
+  if (++file_count < kMinMatchCount || files.current_order == nullptr) return {};
+  const Order& order = files.*files.current_order;
+  if (order.match_count < kMinMatchCount) return {};
+  return order.GetUpcoming(std::min(file_count, kRunWindowSize));
+}
+
 InodePrefetcher::Listing* InodePrefetcher::TouchListing(InodeNumber directory) {
   const auto found = listings_by_directory_.find(directory);
   if (found == listings_by_directory_.end()) return nullptr;
@@ -126,7 +135,9 @@ void InodePrefetcher::RecordLookup(InodeNumber directory, InodeNumber inode, uin
   const bool is_directory = S_ISDIR(type);
   Entries& entries = is_directory ? listing->subdirectories : listing->files;
   if (entries.last_inode == inode) return;
-  if (!is_directory && listing->last_opened_file != entries.last_inode) listing->opened_count = 0;
+  for (FileRun* run : {&listing->opened, &listing->updated}) {
+    if (!is_directory && run->last_file != entries.last_inode) run->file_count = 0;
+  }
   AdvanceOrders(directory, entries, inode, is_directory);
   entries.last_inode = inode;
   if (entries.current_order == nullptr) return;
@@ -142,16 +153,20 @@ void InodePrefetcher::RecordLookup(InodeNumber directory, InodeNumber inode, uin
 void InodePrefetcher::RecordOpen(InodeNumber directory, InodeNumber file) {
   Listing* listing = TouchListing(directory);
   if (listing == nullptr) return;
-  const Entries& files = listing->files;
-  if (files.last_inode != file || std::exchange(listing->last_opened_file, file) == file) return;
-  if (++listing->opened_count < kMinMatchCount || files.current_order == nullptr) return;
-  const Order& order = files.*files.current_order;
-  if (order.match_count < kMinMatchCount) return;
-  for (const InodeNumber next :
-       order.GetUpcoming(std::min(listing->opened_count, kDataWindowSize))) {
+  for (const InodeNumber next : listing->opened.AddFile(listing->files, file)) {
     // A larger file must not count as opened, or SequencePrefetcher would skip it.
     const std::shared_ptr<CachedInode> cached = session_.inodes.Find(next);
     if (cached && cached->inode.GetMappedEnd() <= kWindowSize) PrefetchSmallFile(session_, *cached);
+  }
+}
+
+void InodePrefetcher::RecordUpdate(InodeNumber inode) {
+  const std::shared_ptr<CachedInode> cached = session_.inodes.Find(inode);
+  if (!cached || cached->inode.IsDirectory()) return;
+  Listing* listing = TouchListing(cached->last_parent);
+  if (listing == nullptr) return;
+  for (const InodeNumber next : listing->updated.AddFile(listing->files, inode)) {
+    PrefetchLock({next, lock::kModeX});
   }
 }
 

@@ -29,6 +29,9 @@ class InodePrefetcher {
   // Call when `file` is opened for reading. If the program opens the files that it looks up, also
   // prefetches the data of the next few.
   void RecordOpen(InodeNumber directory, InodeNumber file);
+  // Call before a change of the attributes or links of `inode`. If the program changes the files
+  // that it looks up, like chmod -R and cp -al, also requests X for the next few.
+  void RecordUpdate(InodeNumber inode);
   // Later prefetches in `directory` take the lock that an unlink needs. Without a listing, they
   // follow the number in `name`.
   void RecordUnlink(InodeNumber directory, InodeNumber file, std::string_view name);
@@ -62,6 +65,14 @@ class InodePrefetcher {
     Order Entries::* current_order = nullptr;  // The one that predicted the last lookup.
     InodeNumber last_inode = 0;
   };
+  // Consecutive files of a listing that the program has looked up, and then used in the same way.
+  struct FileRun {
+    // Returns the next few files, once the run predicts them.
+    std::span<const InodeNumber> AddFile(const Entries& files, InodeNumber file);
+
+    InodeNumber last_file = 0;
+    size_t file_count = 0;
+  };
   struct Listing {
     size_t GetSize() const {
       return files.listed.inodes.size() + subdirectories.listed.inodes.size();
@@ -71,8 +82,8 @@ class InodePrefetcher {
     InodeNumber parent = 0;
     Entries files;
     Entries subdirectories;
-    InodeNumber last_opened_file = 0;
-    size_t opened_count = 0;  // Of consecutive files that were looked up and opened.
+    FileRun opened;
+    FileRun updated;
     bool is_being_deleted = false;
   };
 

@@ -180,6 +180,7 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
 
 Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber parent,
                               const std::string& name, PendingResult<Entry>& pending) {
+  session.inode_prefetcher.RecordUpdate(inode);
   const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(kNameBytes));
   CO_TRY(co_await session.space.WaitForUpdateSpace(inode));
   NameInsertion insertion(session, parent, name, inode);
