@@ -329,14 +329,6 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           return WriteFile(session, *handle.file, request, call, buffered_offset);
         },
         call);
-    if (Session* session = runner_.GetSession();
-        offset && session != nullptr && !request.writeback_check && !request.may_be_continued) {
-      const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindHandle(request.handle)->file;
-      if (AdmitWriteRefresh(*session, *file)) {
-        std::ignore = co_await runner_.Run<void>(
-            [&](Session& current_session) { return RefreshSizeAfterWrite(current_session, *file); });
-      }
-    }
     if (!offset && request.writeback_check) {
       // The pages may hold the stores of any handle's mapping.
       runner_.GetOpenFiles()

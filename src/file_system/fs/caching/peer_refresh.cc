@@ -110,24 +110,6 @@ bool NeedsSizeRefresh(const Session& session, const OpenFile& file) {
   return !cached || !cached->is_unshared;
 }
 
-bool AdmitWriteRefresh(Session& session, OpenFile& file) {
-  constexpr Duration kInterval = 100ms;  // With 0, every append refreshes.
-  constexpr int kBurstCount = 16;
-  const TimePoint now = session.loop.GetTime();
-  if (!NeedsSizeRefresh(session, file) || file.next_refresh_time > now + kBurstCount * kInterval) {
-    return false;
-  }
-  file.next_refresh_time = std::max(file.next_refresh_time, now) + kInterval;
-  return true;
-}
-
-Task<Result<>> RefreshSizeAfterWrite(Session& session, OpenFile& file) {
-  const uint64_t growth_count = file.growth_count;
-  CO_TRY(co_await RefreshSize(session, file.inode));
-  file.refreshed_growth_count = std::max(file.refreshed_growth_count, growth_count);
-  co_return {};
-}
-
 Task<Result<>> FlushAndRefreshSize(Session& session, OpenFile& file, Task<Result<>> flush) {
   const uint64_t growth_count = file.growth_count;
   std::vector<Task<Result<>>> tasks;

@@ -36,9 +36,6 @@ Task<Result<>> RefreshPeers(Session& session, std::vector<PeerRefresh> refreshes
 
 // Whether a peer's descriptor may have a size from before this node's writes to `file`.
 bool NeedsSizeRefresh(const Session& session, const OpenFile& file);
-// Whether the write that has just ended waits for RefreshSizeAfterWrite. Limits the rate per file.
-bool AdmitWriteRefresh(Session& session, OpenFile& file);
-Task<Result<>> RefreshSizeAfterWrite(Session& session, OpenFile& file);
 // Runs `flush`, and meanwhile refreshes the size of those descriptors.
 Task<Result<>> FlushAndRefreshSize(Session& session, OpenFile& file, Task<Result<>> flush);
 

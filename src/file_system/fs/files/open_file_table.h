@@ -119,7 +119,6 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   // Counts the writes that have raised the size, and those of them that peers' kernels have seen.
   uint64_t growth_count = 0;
   uint64_t refreshed_growth_count = 0;
-  TimePoint next_refresh_time;  // Of AdmitWriteRefresh, for a writer without a burst.
 
   wal::Sequence last_sequence{};  // The last record that a flush must wait for.
   std::unique_ptr<PendingCreate> pending_create;
