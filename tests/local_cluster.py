@@ -69,6 +69,22 @@ def list_descendants(pid):
     return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
+def read_watchdog_names(node_pid):
+    """Returns the command name of each running watchdog of the node, by process id."""
+    names = {}
+    children = Path(f"/proc/{node_pid}/task/{node_pid}/children")
+    for pid in children.read_text().split() if is_process_running(node_pid) else []:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
+            if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"\0watch-mount\0"):
+                names[int(pid)] = Path(f"/proc/{pid}/comm").read_text()
+    return names
+
+
+def wait_for_watchdog_start(node_pid):
+    """Until it has loaded its program and set its name, a watchdog dies with its node."""
+    wait_until(lambda: set(read_watchdog_names(node_pid).values()) <= {"wutong-watchdog\n"})
+
+
 def read_mount_table(name="mounts"):
     """The mount point of another test need not be UTF-8."""
     return Path("/proc/self", name).read_text(errors="replace")
@@ -174,9 +190,8 @@ class LocalCluster:
     def list_watchdogs(self, index):
         """Returns the process ids of the node's watchdog children."""
         node_pid = self.get_pid(index)
-        children = Path(f"/proc/{node_pid}/task/{node_pid}/children").read_text().split()
-        return [int(pid) for pid in children
-                if Path(f"/proc/{pid}/comm").read_text() == "wutong-watchdog\n"]
+        wait_for_watchdog_start(node_pid)
+        return list(read_watchdog_names(node_pid))
 
     def get_data_directory(self, index):
         return self.get_node_directory(index) / "data"
@@ -203,6 +218,8 @@ class LocalCluster:
 
     def kill_nodes(self, *indexes):
         pids = [self.get_pid(index) for index in indexes]
+        for pid in pids:
+            wait_for_watchdog_start(pid)
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not any(map(is_process_running, pids)))
