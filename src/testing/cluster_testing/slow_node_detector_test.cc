@@ -19,11 +19,6 @@ class SlowCluster : public SimulatedCluster {
   void SetDelayed(size_t index, bool is_delayed) {
     GetMachine(index).GetNetwork().SetExtraLatency(is_delayed ? 100ms : 0ms);
   }
-  void SetCongestion(size_t slow_index, Duration other_latency) {
-    for (size_t index = 0; index < GetNodeCount(); ++index) {
-      GetMachine(index).GetNetwork().SetExtraLatency(index == slow_index ? 60ms : other_latency);
-    }
-  }
   size_t CountDemotions() {
     size_t count = 0;
     for (const auto& [id, node] : GetLatestMap().nodes) count += node.slowness.demotion_count;
@@ -70,39 +65,12 @@ TEST(SlowNodeDetectorTest, SlowdownOfAllNodesDemotesAndFencesNobody) {
 
 TEST(SlowNodeDetectorTest, SlowestNodeOfCongestedClusterIsKept) {
   SlowCluster cluster;
-  cluster.SetCongestion(kSlowIndex, 10ms);
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
+    cluster.GetMachine(index).GetNetwork().SetExtraLatency(index == kSlowIndex ? 60ms : 10ms);
+  }
   cluster.GetSimulator().RunFor(30s);
   EXPECT_GT(cluster.SumMetric("node_latency_measurements_total"), 0);
   EXPECT_EQ(cluster.CountDemotions(), 0);
-}
-
-TEST(SlowNodeDetectorTest, ShortGapsInCongestionDemoteNobody) {
-  SlowCluster cluster;
-  for (int count = 0; count < 20; ++count) {
-    for (const Duration latency : {10ms, 0ms}) {
-      cluster.SetCongestion(kSlowIndex, latency);
-      cluster.GetSimulator().RunFor(latency == 0ms ? 600ms : 2000ms);
-    }
-  }
-  EXPECT_GT(cluster.SumMetric("node_latency_measurements_total"), 0);
-  EXPECT_EQ(cluster.CountDemotions(), 0);
-}
-
-// The overload has every node measure its delay. The controller at `slow_index` then stays slow.
-size_t CountDemotionsAfterOverload(size_t slow_index, Duration other_latency) {
-  SlowCluster cluster;
-  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.SetDelayed(index, true);
-  cluster.GetSimulator().RunFor(20s);
-  cluster.SetCongestion(slow_index, other_latency);
-  cluster.GetSimulator().RunFor(40s);
-  return cluster.CountDemotions();
-}
-
-TEST(SlowNodeDetectorTest, SlowestControllerIsDemotedOnlyIfOtherNodesAreFast) {
-  for (const size_t slow_index : {0, 1, 2}) {
-    EXPECT_EQ(CountDemotionsAfterOverload(slow_index, 10ms), 0) << "slow_index=" << slow_index;
-    EXPECT_EQ(CountDemotionsAfterOverload(slow_index, 0ms), 1) << "slow_index=" << slow_index;
-  }
 }
 
 TEST(SlowNodeDetectorTest, DemotesAtMostOneTenthOfStorageNodes) {

@@ -38,16 +38,6 @@ SlowCause FindCause(const NodeLatencies& latencies, Duration median_disk_latency
              : SlowCause::kNone;
 }
 
-Duration GetMeasuredDelay(const NodeLatencies& latencies) {
-  return std::max(latencies.loop_delay, latencies.network_delay);
-}
-
-Duration FindUpperQuartile(std::vector<Duration> delays) {
-  const auto quartile = delays.begin() + (std::ssize(delays) * 3 / 4);
-  std::ranges::nth_element(delays, quartile);
-  return *quartile;
-}
-
 }  // namespace
 
 std::string_view GetSlowCauseName(SlowCause cause) {
@@ -103,16 +93,12 @@ bool SlowNodeDetector::DemoteNodes(ClusterMap& map, TimePoint now) {
   if (storage_nodes.empty()) return false;
   std::vector<Duration> disk_latencies;
   std::vector<Duration> heartbeat_delays;
-  // A slow controller delays the heartbeats, but not the measurements, which alone can be outdated.
-  std::vector<Duration> confirmed_delays;
   for (const NodeId node : storage_nodes) {
-    const NodeLatencies& latencies = reports_.at(node).latencies;
-    disk_latencies.push_back(latencies.disk_latency);
-    heartbeat_delays.push_back(latencies.heartbeat_delay);
-    confirmed_delays.push_back(std::min(latencies.heartbeat_delay, GetMeasuredDelay(latencies)));
+    disk_latencies.push_back(reports_.at(node).latencies.disk_latency);
+    heartbeat_delays.push_back(reports_.at(node).latencies.heartbeat_delay);
   }
-  const Duration usual_heartbeat_delay = FindUpperQuartile(std::move(heartbeat_delays));
-  const Duration usual_confirmed_delay = FindUpperQuartile(std::move(confirmed_delays));
+  const auto usual_delay = heartbeat_delays.begin() + (std::ssize(heartbeat_delays) * 3 / 4);
+  std::ranges::nth_element(heartbeat_delays, usual_delay);
   const Duration confirmation_time = std::clamp<Duration>(
       kConfirmationTimePerNode * storage_nodes.size(), kMinConfirmationTime, kMaxConfirmationTime);
   const auto median = disk_latencies.begin() + std::ssize(disk_latencies) / 2;
@@ -135,11 +121,13 @@ bool SlowNodeDetector::DemoteNodes(ClusterMap& map, TimePoint now) {
     if (cause == SlowCause::kNone) continue;
     report.last_slow_time = report.time;
     NodeRecord& node = map.nodes.at(id);
-    const bool is_usual = cause != SlowCause::kDisk && IsRuleEnabled("overload_demotes_nobody") &&
-                          GetMeasuredDelay(report.latencies) / kSlowDelayFactor <
-                              (node.is_controller ? usual_confirmed_delay : usual_heartbeat_delay);
-    if (is_usual) report.high_since = now;  // A congested cluster's quartile has short dips.
-    if (node.slowness.IsSlow() || now < overload_end_ ||
+    // A slow controller can be what delays the heartbeats.
+    const bool is_usual =
+        cause != SlowCause::kDisk && !node.is_controller &&
+        IsRuleEnabled("overload_demotes_nobody") &&
+        std::max(report.latencies.loop_delay, report.latencies.network_delay) / kSlowDelayFactor <
+            *usual_delay;
+    if (node.slowness.IsSlow() || now < overload_end_ || is_usual ||
         report.time < report.high_since.value() + confirmation_time ||
         (storage_nodes.contains(id) && demoted_count++ >= max_count)) {
       continue;
