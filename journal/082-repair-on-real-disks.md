@@ -8,7 +8,7 @@ need the controller right after a fence, to move their logs, so they waited for 
 cases match the timeout of an etcd write during an election, but no log of one was kept.
 
 The node now transfers etcd's leadership, then releases its term, and only then leaves. The two were
-not measured separately. `docs/repair.md` has the result.
+not measured separately. [Entry 1845](1845-earlier-measurements-of-repair.md) has the result.
 
 ## The throttle
 

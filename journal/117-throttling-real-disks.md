@@ -1,7 +1,7 @@
 # Throttling on fast and on capped disks
 
 **Problem.** Journal 082 ended at 11% to 15% of the idle rate on a fast disk, at 1.6x on capped disks, and
-with an unexplained stall when groups return home. `docs/repair.md` has the present figures.
+with an unexplained stall when groups return home. [Entry 1845](1845-earlier-measurements-of-repair.md) has the later figures.
 
 ## The stall
 

@@ -3,7 +3,7 @@
 **Problem.** Earlier runs ended at 16 million files and at 8 million entries, with memory still growing and no control for the host's drift.
 
 One cluster of 48 four-core machines ran both loads at once, because filling one directory is bound by round trips and leaves the cores
-free. The budget was 256 MiB instead of 1 GiB, so that the caches would fill early. [docs/scale.md](../docs/scale.md#growth) has the figures.
+free. The budget was 256 MiB instead of 1 GiB, so that the caches would fill early. [Entry 1844](1844-release-0-1-0-at-scale.md#growth) has the figures.
 Rate and recovery time held, and the median node went through 138, 175 and 182 MiB at 14, 32 and 48 million files.
 
 The large directory's rate during the fill swung between 1,500 and 11,000 files/s with the other load and with machines finishing their

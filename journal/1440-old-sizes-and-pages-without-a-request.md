@@ -1,6 +1,6 @@
 # Old sizes and pages that the kernel uses without a request
 
-**Problem.** [Entry 1370](1370-limits-and-open-bugs.md) proposed untested fixes for three cases. Each was built and run against its case's test.
+**Problem.** [Entry 1370](1370-which-known-issues-have-no-fix.md) proposed untested fixes for three cases. Each was built and run against its case's test.
 Figures are from one run on four cores of a loaded machine with Linux 7.3.
 
 ## Old pages behind a blocked one: kept
