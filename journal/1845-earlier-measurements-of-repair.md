@@ -83,3 +83,16 @@ A reboot of a 3 TB node therefore costs seconds. If all its data has changed, th
 `bench/rolling_restart.py` stops and starts each of four storage nodes, three of them controllers,
 while two other nodes publish. In five runs on 32 heavily loaded cores no call failed, and the longest
 publish took 89, 95, 190, 268 and 652 ms. Programs on the restarted node itself lose their mount.
+
+## A killed process
+
+`bench/failover.py`, when [failover without the lease](272-failover-without-the-lease.md) was new. On a 32-core virtual machine with a load average of 49 to 92, the longest publish of the other nodes was:
+
+| Killed node | Release 0.1, 3 kills | With it, 6 kills |
+| --- | --- | --- |
+| Storage node | 2,908 to 3,104 ms | 66 to 123 ms |
+| Standby controller | 2,846 to 3,037 ms | 106 to 190 ms |
+| Active controller | 3,384 to 3,459 ms | 178 to 319 ms |
+
+On 32 two-core virtual machines with every core busy, each publishing ten 32 KiB files a second in the same way, three kills of each
+kind gave 107 to 201 ms, 245 to 359 ms and 512 to 592 ms. Replaying the log and releasing its locks took 64 to 155 ms of that.
