@@ -65,4 +65,4 @@ That file's kernel inode had no record, so its `open` waited for a grace period 
 
 None of it could be deleted: a stop, a timeout, `wutong umount` and the upgrade from 0.2 still replace the mount.
 The watchdog's polling of `mountinfo` is gone, which took 14% of the CPU with 100 nodes on one machine. It served only the case that the watchdog is killed too. The aborter survives that, and copies the table once before any request fails.
-If all three are killed, a detached nested mount no longer gets a placeholder.
+If all three were killed, a detached nested mount then got no placeholder, until [entry 1852](1852-nested-mounts-after-a-triple-kill.md).
