@@ -115,13 +115,19 @@ def test_mount_is_read_only_and_has_the_permissions_of_its_moment(cluster, snaps
     assert os.listdir(snapshot_directory) == ["second"]
 
 
-def test_mount_is_readable_during_a_restart_of_its_node(cluster, snapshot_directory):
+def test_mount_is_made_and_read_during_a_restart_of_its_node(cluster, snapshot_directory):
     farm = cluster.mounts[0]
     contents = os.urandom(600_000)
     (farm / "frame").write_bytes(contents)
     run_wutong("snapshot", "create", farm, "first")
-    run_wutong("snapshot", "mount", farm, snapshot_directory)
     with ThreadPoolExecutor(1) as executor:
+        restart = executor.submit(cluster.restart_node, 0)
+        while not restart.done():
+            run_wutong("snapshot", "mount", farm, snapshot_directory)
+            subprocess.run(["umount", "--lazy", snapshot_directory], check=True, timeout=60)
+        restart.result()
+
+        run_wutong("snapshot", "mount", farm, snapshot_directory)
         restart = executor.submit(cluster.restart_node, 0)
         while not restart.done():
             with open(snapshot_directory / "first" / "frame", "rb") as file:

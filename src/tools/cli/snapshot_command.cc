@@ -5,6 +5,8 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "cli/command.h"
 #include "daemon/json_codec.h"
 #include "daemon/mount_lookup.h"
@@ -169,11 +171,19 @@ Task<Result<>> PrintDifferences(const fs::SnapshotClient& client,
   co_return {};
 }
 
-// Reports a caller without permission, and a node of an earlier release.
+// Reports a caller without permission, and a node of an earlier release. Waits for a restart.
 Result<> CheckSnapshotService(const host::Path& runtime_directory) {
-  TRY(daemon::CallNode(runtime_directory, "snapshot",
-                       daemon::EncodeAsJson(Encode(fs::SnapshotRequest()))));
-  return {};
+  const auto deadline = std::chrono::steady_clock::now() + fuse::kSnapshotRetryTimeout;
+  for (;; std::this_thread::sleep_for(50ms)) {
+    const Result<monitor::Json> result = daemon::CallNode(
+        runtime_directory, "snapshot", daemon::EncodeAsJson(Encode(fs::SnapshotRequest())));
+    if (result) return {};
+    const ErrorCode code = result.error().code;
+    if ((code != ErrorCode::kIo && code != ErrorCode::kTimeout) ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return std::unexpected(result.error());
+    }
+  }
 }
 
 Result<> MountSnapshots(const SnapshotArguments& arguments) {

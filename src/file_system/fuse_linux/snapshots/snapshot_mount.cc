@@ -17,8 +17,6 @@ namespace {
 
 // The node fetches nothing ahead for this mount, so the kernel's requests must overlap.
 constexpr size_t kReadAheadSize = 2 * kMiB;
-// How long a request waits for a node that has exited, as on its own mount after a crash.
-constexpr Duration kRestartTimeout = 5s;
 constexpr Duration kRetryInterval = 50ms;
 
 // Every request only reads, so one that the node's restart has interrupted can be repeated.
@@ -34,7 +32,7 @@ Task<Result<std::string>> HandleWithRetries(SnapshotHandlers& handlers, DeviceMe
         (deadline && (code == ErrorCode::kCorrupt || loop.GetTime() >= *deadline))) {
       co_return reply;
     }
-    if (!deadline) deadline = loop.GetTime() + kRestartTimeout;
+    if (!deadline) deadline = loop.GetTime() + kSnapshotRetryTimeout;
   }
 }
 

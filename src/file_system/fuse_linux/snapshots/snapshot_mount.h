@@ -10,6 +10,9 @@
 
 namespace wutong::fuse {
 
+// How long a request waits for a node that has exited, as on its own mount after a crash.
+inline constexpr Duration kSnapshotRetryTimeout = 5s;
+
 // Returns the descriptor of the new connection.
 Result<real_runtime::OwnedDescriptor> MountSnapshots(const std::filesystem::path& mount_point);
 
