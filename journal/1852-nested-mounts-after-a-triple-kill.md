@@ -1,7 +1,7 @@
 # Nested mounts after a kill of node, watchdog and aborter
 
 **Problem.** [Entry 1701](1701-mount-that-survives-a-crash.md) deleted the watchdog's record of the nested mounts, whose polling took 14% of the CPU with 100 nodes on one machine.
-If all three processes were then killed during a lookup of a nested mount, its path led into the shared tree. Release 0.2.1 had put a placeholder there.
+If all three processes were then killed during a lookup of a nested mount, its path led into the shared tree. With the record, it had got a placeholder. No release has had that record, although the message of the commit that restores it says so.
 
 | Option | Verdict |
 | --- | --- |
