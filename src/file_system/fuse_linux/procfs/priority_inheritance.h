@@ -6,9 +6,9 @@
 
 namespace wutong::fuse {
 
-// Has each thread in turn inherit the lowest real-time priority for 1 ms, and blocks meanwhile. No
-// setting of those threads changes, so nothing remains if this process is paused or killed. Has no
-// effect on a kernel thread. Returns false if real-time priority is refused.
+// Has each thread in turn inherit the lowest real-time priority for 1 to 2 ms, and blocks
+// meanwhile. No setting of those threads changes. Has no effect on a kernel thread. Returns false
+// if real-time priority is refused.
 bool BoostThreads(std::span<const ThreadId> thread_ids);
 
 }  // namespace wutong::fuse

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <fstream>
 #include <thread>
+#include <vector>
 
 namespace wutong::fuse {
 namespace {
@@ -41,6 +42,29 @@ TEST(PriorityInheritanceTest, IdleThreadHasRealTimePriorityOnlyDuringCall) {
   EXPECT_GE(ReadEffectivePriority(thread_id), 0);
   EXPECT_EQ(sched_getscheduler(thread_id), SCHED_IDLE);
   EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER);
+}
+
+TEST(PriorityInheritanceTest, SpinningThreadLosesPriorityOnTheCallersOnlyCpu) {
+  if (!BoostThreads({})) GTEST_SKIP() << "real-time priority is refused";
+  std::jthread([] {
+    cpu_set_t cpus{};
+    CPU_SET(sched_getcpu(), &cpus);
+    ASSERT_EQ(sched_setaffinity(0, sizeof(cpus), &cpus), 0);
+    std::atomic<pid_t> thread_id = 0;
+    std::atomic<bool> has_timed_out = false;
+    const std::jthread spinning_thread([&](const std::stop_token& stop) {
+      const auto deadline = std::chrono::steady_clock::now() + 60s;
+      thread_id = gettid();
+      while (!stop.stop_requested() && !has_timed_out) {
+        has_timed_out = std::chrono::steady_clock::now() > deadline;
+      }
+    });
+    while (thread_id == 0) std::this_thread::sleep_for(1ms);
+    const std::vector thread_ids(10, static_cast<ThreadId>(thread_id.load()));
+    BoostThreads(thread_ids);
+    ASSERT_FALSE(has_timed_out);
+    EXPECT_GE(ReadEffectivePriority(thread_id), 0);
+  }).join();
 }
 
 }  // namespace
