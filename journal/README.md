@@ -52,6 +52,7 @@ the [manual](../README.md#manual) describes the present.
 - [The burst on 400 machines, after the redesign of directory times](1761-burst-on-400-machines.md)
 - [Small savings per publish, and the cost at 10 frames a second](1800-small-savings-per-publish.md)
 - [One-machine figures of releases 0.1.0 to 0.2.1](1801-one-machine-figures-of-earlier-releases.md)
+- [The one-machine targets, measured on the final code](1802-final-figures-on-one-machine.md)
 
 ### Reading, listing and deleting
 
