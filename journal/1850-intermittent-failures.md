@@ -41,6 +41,7 @@ The result is that of a double kill: a fence by the lease, and disabled views. I
 
 The single hang of the first of these ([entry 1701](1701-mount-that-survives-a-crash.md)) is still untraced. A reading of the drain, the release of restored locks and the grace period found no lost wake-up.
 Its symptom is exactly that of the bug for which the test was written, which had been fixed 85 minutes earlier. So a stale program is a second guess.
+The lent priority that once starved a node cannot be the cause: it was added after that hang.
 
 In one earlier run, two runbook scripts and the guest's cluster failed in their set-up. Another test of that run got `ENOSPC` from the machine's disk, which is the probable cause.
 
