@@ -1,4 +1,4 @@
-# Five fresh seeds that end in a safe stop, and one that gives `EIO`
+# Seven failing seeds: five safe stops, an `EIO` and a slow `chmod`
 
 Five failed with "calls do not complete after the faults". None reported a lost write or a wrong answer.
 
@@ -29,3 +29,12 @@ This is the case of [entry 1520](1520-salvage-of-hidden-inodes.md): the returned
 one directory lost its entry and moved to `/lost+found`; every other name and all contents passed, and so did `fsck`. The known issues lacked the case, and now list it.
 
 **Not fixed.** The returned disk's rows, merged with the substitute's later writes, would be right unless that disk is an old copy. Proving that needs its write counter to outlive its removal, which was not built. The seed still fails.
+
+## Seed 307200422: a `chmod` waits for over 30 s
+
+It reports that removals from full disks time out while a node is down. **Wrong guess:** alternating deletions. No removal had begun, and no disk was in its reserve: the test was at file 2,045 of 8,907 in its `chmod` phase.
+
+`RepeatWhileFreeing` repeats a survey for up to 60 s if the map's epoch changed during it, because a new map may have another disk. Here no free was pending and no log awaited recovery, but 80 epochs passed in two minutes,
+with a backfill delay of 2 s. With the test's timeout at 130 s instead of 30 s, such waits recurred on all three nodes until the simulation hit its own limit.
+
+**Not fixed.** The likely fix is to repeat only if the set of online disks has changed. It could turn a wait for a new substitute into a false `ENOSPC`, so it needs the full-disk seeds. Why the map keeps changing was not traced. The seed still fails.
