@@ -122,6 +122,8 @@ class SnapshotClient:
                 calls.set_xattr(path, create_version(generator, MIN_SIZE))
             else:
                 time.sleep(PROBE_POLL_INTERVAL)
+                # Otherwise, an idle probe would keep a dead mount until after its node's fault.
+                recorder.is_disconnected = not os.access(".", os.X_OK)
 
         while not is_finished():
             run_steps(self._roots[node], recorder, run_step, is_finished)
