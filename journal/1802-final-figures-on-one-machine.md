@@ -71,3 +71,16 @@ One mount reaches a sixth of the rate of 16, and its p99 with 32 threads is 216 
 ## The crash state
 
 With `crash_timeout_seconds=0`, `end-to-end --busy` on tmpfs reached 4,599 (4,571-4,659) per second, against 4,603 (4,481-4,650). The loops took 2.57 ms per publish in both.
+
+## Ten minutes
+
+Four nodes repeated `end-to-end --busy --seconds 10`, which publishes, verifies and deletes. They ran on four cores of a loaded development machine, with disks of 2 GiB on tmpfs, so a disk's ageing is not covered.
+
+| Commit | Files | Per second in the first; last two minutes | Slowest; fastest round | A node's peak memory, of 1,024 MiB |
+| --- | --- | --- | --- | --- |
+| 7da893c9, an hour earlier | 515,652 | 1,154; 1,178 | 933; 1,326 | 158 |
+| abe4a50c | 412,084 | 1,131; 848 | 684; 1,250 | 159 |
+| abe4a50c again | 484,656 | 1,081; 1,117 | 953; 1,191 | 158 |
+
+The second run dropped twice and recovered each time, which could have been the machine's other load or a decay. So the third ended with five rounds that alternated with a new cluster:
+990 (945-1,061) per second on the old one, and 949 (735-1,023) on the new. No run had a failed call or a wrong answer, and `fsck` was clean.
