@@ -231,6 +231,7 @@ the [manual](../README.md#manual) describes the present.
 - [Which known issues have no fix](1370-which-known-issues-have-no-fix.md)
 - [A second reader's attack on demotion, early release and the handover of lock tables](1740-attack-on-demotion-and-handover.md)
 - [The campaign checks snapshots against its own record](1741-snapshots-in-the-campaign.md)
+- [The independent check of the promises](1870-independent-check-of-the-promises.md)
 - [Checks and timings of releases 0.1 and 0.2](1762-checks-of-earlier-releases.md)
 
 ## Single bugs
