@@ -53,6 +53,9 @@ the [manual](../README.md#manual) describes the present.
 - [Small savings per publish, and the cost at 10 frames a second](1800-small-savings-per-publish.md)
 - [One-machine figures of releases 0.1.0 to 0.2.1](1801-one-machine-figures-of-earlier-releases.md)
 - [The one-machine targets, measured on the final code](1802-final-figures-on-one-machine.md)
+- [Time queries and the first publish](1812-time-queries-and-first-publishes.md)
+- [The CPU time of a kill and return](1813-cpu-time-of-a-kill-and-return.md)
+- [The burst on the final code](1814-the-burst-on-the-final-code.md)
 
 ### Reading, listing and deleting
 
@@ -75,6 +78,8 @@ the [manual](../README.md#manual) describes the present.
 - [Bulk work off the event loop, and a smaller readahead](1442-bulk-pool-and-readahead.md)
 - [Timeouts for the names of files](1641-timeouts-for-file-names.md)
 - [Streams of one mount, and the next frame](1642-streams-of-one-mount.md)
+- [A refresh at each append, and the cost of the refresh at `close`](1820-refresh-at-each-append.md)
+- [Everyday operations, and streams, on the final code](1822-everyday-operations.md)
 
 ### Locks and directories
 
@@ -164,6 +169,11 @@ the [manual](../README.md#manual) describes the present.
 - [Footprints: an unavailable log blocks only what its node may have changed](1682-footprints.md)
 - [A resync's digests and listings are background requests](1683-paced-listings.md)
 - [CPU time of a rack's and the farm's power loss](1684-the-farm-at-full-size.md)
+- [False demotions under saturated links: two rules, both reverted](1830-false-demotions-under-saturated-links.md)
+- [Three slow failovers: a stuck etcd leader, a paused controller and an evicted inode](1831-forced-kill-paused-controller-and-evicted-inode.md)
+- [Readers of small directories stalled publishes after a maintenance](1840-readers-of-small-directories-in-maintenance.md)
+- [A routine survey still waits 100 ms for a vanished ephemeral node](1841-surveys-and-vanished-ephemeral-nodes.md)
+- [What still waits after a tenth of 600 nodes is lost](1842-what-waits-after-a-tenth-is-lost.md)
 
 ### The kernel adapter
 
@@ -231,8 +241,15 @@ the [manual](../README.md#manual) describes the present.
 - [Which known issues have no fix](1370-which-known-issues-have-no-fix.md)
 - [A second reader's attack on demotion, early release and the handover of lock tables](1740-attack-on-demotion-and-handover.md)
 - [The campaign checks snapshots against its own record](1741-snapshots-in-the-campaign.md)
-- [The independent check of the promises](1870-independent-check-of-the-promises.md)
 - [Checks and timings of releases 0.1 and 0.2](1762-checks-of-earlier-releases.md)
+- [Reproductions, outside suites and sick nodes on the final code](1832-outside-checks-of-the-final-code.md)
+- [Release 0.1.0 on 400 to 600 machines and processes](1844-release-0-1-0-at-scale.md)
+- [Repair and resync on real disks, in earlier releases](1845-earlier-measurements-of-repair.md)
+- [Seven failing seeds: five safe stops, an `EIO` and a slow `chmod`](1846-failing-seeds-that-are-safe-stops.md)
+- [Intermittent failures of CI](1850-intermittent-failures.md)
+- [What snapshots, quotas and the surviving mount cost](1860-cost-of-snapshots-and-quotas.md)
+- [The independent check of the promises](1870-independent-check-of-the-promises.md)
+- [The final code on 400 and 600 machines](1880-proof-on-many-machines.md)
 
 ## Single bugs
 
@@ -520,6 +537,7 @@ the [manual](../README.md#manual) describes the present.
 - [Sleeping workstations, and guests without a PTP clock](1223-sleep-and-paused-guests.md)
 - [A record whose attachment is gone stops the recovery](1341-record-without-attachment-stops-recovery.md)
 - [A write-back on a detached or covered mount dropped pinned pages](1402-write-back-on-a-detached-mount.md)
+- [Nested mounts after a kill of node, watchdog and aborter](1852-nested-mounts-after-a-triple-kill.md)
 
 ### Mapped files and the page cache
 
@@ -592,6 +610,8 @@ the [manual](../README.md#manual) describes the present.
 - [A directory's group could read the ACLs below it](1245-getxattr-during-acl-removal.md)
 - [`accept-loss` deleted files whose inodes a replica still had](1520-salvage-of-hidden-inodes.md)
 - [A late revalidation gave a directory's wrong name a timeout](1620-late-revalidation-of-a-former-name.md)
+- [A rename that waits for peers must block its target's directory](1821-entry-of-a-pending-rename.md)
+- [A rename after a crash published an empty file](1851-rename-after-a-crash.md)
 
 ### Writes, the log and syncing
 
@@ -668,6 +688,7 @@ the [manual](../README.md#manual) describes the present.
 - [The size of an open file: a refresh at `close`, and a grace period that ends](1640-sizes-of-open-files.md)
 - [A close stalls for seconds beside another writer's registration](1663-close-waits-for-writer-registration.md)
 - [A `sync` ended the redundancy check of a later `close`](1760-sync-ended-the-check-of-a-close.md)
+- [A `sync` in CPython's tests failed a neighbouring test](1882-sync-in-the-cpython-tests.md)
 
 ### Other
 
@@ -698,3 +719,8 @@ the [manual](../README.md#manual) describes the present.
 - [Fork events do not find every orphan of a former holder](1542-fork-events-for-orphans.md)
 - [A deleted ephemeral node that resumes](1681-a-deleted-ephemeral-node-that-resumes.md)
 - [A sandbox that starts with its node got a writable view](1700-sandbox-that-starts-with-its-node.md)
+- [A failed refresh of a moved directory spoiled later ones](1810-failed-refresh-spoiled-later-ones.md)
+- [An inherited tag finds the orphans of a former holder](1811-an-inherited-tag-finds-orphans.md)
+- [Alternating deletions on a full substitute: a limit and a gate do not end the stall](1843-alternating-deletions-again.md)
+- [Faults of quotas and snapshots that an administrator's trial found](1861-faults-that-an-administrator-meets.md)
+- [A lent priority that never ended](1881-lent-priority-that-never-ended.md)
