@@ -37,4 +37,5 @@ It reports that removals from full disks time out while a node is down. **Wrong 
 `RepeatWhileFreeing` repeats a survey for up to 60 s if the map's epoch changed during it, because a new map may have another disk. Here no free was pending and no log awaited recovery, but 80 epochs passed in two minutes,
 with a backfill delay of 2 s. With the test's timeout at 130 s instead of 30 s, such waits recurred on all three nodes until the simulation hit its own limit.
 
-**Not fixed.** The likely fix is to repeat only if the set of online disks has changed. It could turn a wait for a new substitute into a false `ENOSPC`, so it needs the full-disk seeds. Why the map keeps changing was not traced. The seed still fails.
+**Not fixed.** A prototype repeated the survey only if the set of online disks had changed. The 30 s timeout no longer fired, but calls still took 10 to 17 s to give `ENOSPC`, and the seed reached the simulation's limit of one hour.
+So the epoch is not the only cause. The rest, and why the map keeps changing, were not traced. The prototype could also turn a wait for a new substitute into a false `ENOSPC`, and was discarded.
