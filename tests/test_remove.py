@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import resource
 import shutil
 import subprocess
 import time
@@ -44,7 +45,7 @@ def test_tree_disappears_on_every_node_and_link_targets_stay(cluster):
     for mount in cluster.mounts:
         assert (mount / "kept/frame.0").stat().st_nlink == 2
 
-    result = run_wutong("rm", "-r", remover / "tree", f"{remover}/link/")
+    result = run_wutong("rm", "-r", remover / "tree", remover / "link")
 
     assert result.stderr == ""
     assert cluster.get_metrics(1)["fuse_unlink_requests_total"] < 20
@@ -164,7 +165,7 @@ def test_list_is_unlinked_in_batches(cluster, uses_input):
     paths = [f"{cluster.mounts[0]}/{name}/frame.{index}"
              for index in range(1, 200) for name in "ab"]
     if uses_input:
-        run_wutong("rm", "--stdin", "-0", input="\0".join(paths))
+        run_wutong("rm", "--stdin", "-0", input="\0".join(paths) + "\0")
     else:
         run_wutong("rm", *paths)
     metrics = cluster.get_metrics(0)
@@ -192,3 +193,96 @@ def test_list_continues_after_errors_unless_its_format_is_wrong(directories):
         result = run_wutong("rm", *options, input=text, cwd=directories[0], check=False)
         assert result.returncode != 0 and message in result.stderr
     assert list_paths(directories[0]) == ["shot", "shot/frame.0"]
+
+
+@pytest.mark.parametrize("options, terminator", [([], "\n"), ([], "\r\n"), (["-0"], "\0")])
+def test_truncated_list_deletes_no_other_path(tmp_path, options, terminator):
+    create_files(tmp_path / "shots/010", 2)
+    (tmp_path / "shots/010/frame.1.tmp").touch()
+    (tmp_path / "link").symlink_to("shots")
+    expected_paths = list_paths(tmp_path)
+    for path in ("shots/010/frame.1.tmp", "link/010/frame.1.tmp"):
+        for length in range(1, len(path)):
+            (tmp_path / "first").touch()
+            result = run_wutong("rm", "-r", "--stdin", *options, cwd=tmp_path, check=False,
+                                input=f"first{terminator}{path[:length]}")
+            assert list_paths(tmp_path) == expected_paths, path[:length]
+            assert result.returncode == 1 and "follows it" in result.stderr
+
+
+@pytest.mark.parametrize("text, names, expected_names", [
+    ("a\r\nb\r\n", ["a", "a\r", "b"], ["a", "a\r"]),
+    ("\ufeffa\nb\n", ["a", "\ufeffa", "b"], ["a", "\ufeffa"]),
+    ("a\r\nb\n", ["a", "b"], ["a"])])
+def test_ambiguous_line_deletes_neither_name(tmp_path, text, names, expected_names):
+    for name in names:
+        (tmp_path / name).touch()
+    assert run_wutong("rm", "--stdin", input=text, cwd=tmp_path, check=False).returncode == 1
+    assert list_paths(tmp_path) == expected_names
+
+
+def test_final_slash_needs_a_directory(tmp_path):
+    create_files(tmp_path / "shot", 4)
+    (tmp_path / "link").symlink_to("shot")
+    expected_paths = list_paths(tmp_path)
+    # Four names of one directory are checked by a listing.
+    for paths, message in [(["link/"], "symbolic link"), (["link", "link/"], "symbolic link"),
+                           ([f"shot/frame.{index}/" for index in range(4)], "Not a directory")]:
+        result = run_wutong("rm", "-r", *paths, cwd=tmp_path, check=False)
+        assert result.returncode == 1 and message in result.stderr
+    assert list_paths(tmp_path) == expected_paths
+    run_wutong("rm", "-r", "shot/", cwd=tmp_path)
+    assert list_paths(tmp_path) == ["link"]
+
+
+@requires_root
+@pytest.mark.parametrize("directory_owner, mode, link_owner, is_followed", [
+    (0, 0o755, 0, True), (0, 0o1777, 0, True), (0, 0o1777, NOBODY, False), (0, 0o775, 0, False),
+    (NOBODY, 0o755, NOBODY, False)])
+def test_link_that_another_user_can_replace_is_not_followed(tmp_path, directory_owner, mode,
+                                                            link_owner, is_followed):
+    create_files(tmp_path / "final/shot", 1)
+    scratch = tmp_path / "scratch"
+    scratch.mkdir()
+    (scratch / "job").symlink_to("../final")
+    os.lchown(scratch / "job", link_owner, -1)
+    os.chown(scratch, directory_owner, -1)
+    scratch.chmod(mode)
+    result = run_wutong("rm", "--stdin", "-0", input=f"{scratch}/job/shot/frame.0\0", check=False)
+    assert (tmp_path / "final/shot/frame.0").exists() != is_followed
+    assert ("symbolic link" in result.stderr) != is_followed
+
+
+def test_directory_that_is_replaced_after_the_check_is_refused(tmp_path):
+    create_files(tmp_path / "job/cache", 1)
+    create_files(tmp_path / "final/cache", 1)
+    os.utime(tmp_path / "final/cache/frame.0", (0, 0))
+    # With --older-than, directories wait for the end of the list. The report of the absent path
+    # shows that the first 200,000 paths have been checked.
+    with subprocess.Popen([WUTONG, "rm", "-r", "--older-than", "1d", "--stdin"], cwd=tmp_path,
+                          stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as remover:
+        remover.stdin.write("job/cache\n" + "absent\n" * 199_999)
+        remover.stdin.flush()
+        assert "absent" in remover.stderr.readline()
+        (tmp_path / "job").rename(tmp_path / "job.old")
+        (tmp_path / "job").symlink_to("final")
+        assert "has replaced it" in remover.communicate(timeout=60)[1]
+    assert (tmp_path / "final/cache/frame.0").exists()
+
+
+@pytest.mark.parametrize("filler_count", [0, 200_000], ids=["same_batch", "later_batch"])
+def test_older_than_keeps_named_directory_inside_another(tmp_path, filler_count):
+    for name in ("named", "unnamed"):
+        create_files(tmp_path / "cache" / name, 0)
+        os.utime(tmp_path / "cache" / name, (0, 0))
+    run_wutong("rm", "-r", "--older-than", "7d", "--stdin", cwd=tmp_path,
+               input="cache\n" * (1 + filler_count) + "cache/named\n")
+    assert list_paths(tmp_path) == ["cache", "cache/named"]
+
+
+def test_tree_may_be_deeper_than_soft_descriptor_limit(tmp_path):
+    (tmp_path / ("d/" * 200)).mkdir(parents=True)
+    limits = (100, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    subprocess.run([WUTONG, "rm", "-r", tmp_path / "d"], check=True, timeout=60,
+                   preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, limits))
+    assert os.listdir(tmp_path) == []

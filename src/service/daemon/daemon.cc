@@ -22,6 +22,7 @@
 #include "daemon/upgrade_barrier.h"
 #include "host/pause_detector.h"
 #include "real_runtime/bulk_pool.h"
+#include "real_runtime/descriptor_limit.h"
 #include "real_runtime/tcp_network.h"
 #include "security/key_service.h"
 #include "security/node_authenticator.h"
@@ -368,11 +369,7 @@ Result<bool> RunDaemon(config::NodeConfig config, std::optional<int> saved_state
 
 uint64_t ConfigureSockets() {
   std::signal(SIGPIPE, SIG_IGN);
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
+  return real_runtime::RaiseDescriptorLimit();
 }
 
 Result<> PrepareNewCluster(const config::NodeConfig& config) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <filesystem>
 #include <map>
@@ -28,7 +29,10 @@ void TakeListedFiles(const real_runtime::OwnedDescriptor& parent, PathsByName& p
     const dirent* entry = readdir(stream.get());
     if (entry == nullptr) return;
     if (entry->d_type != DT_REG || mount_point_names.contains(entry->d_name)) continue;
-    if (paths.erase(entry->d_name) > 0) entries.files.emplace_back(entry->d_ino, entry->d_name);
+    const auto path = paths.find(entry->d_name);
+    if (path == paths.end() || path->second.ends_with('/')) continue;
+    paths.erase(path);
+    entries.files.emplace_back(entry->d_ino, entry->d_name);
   }
 }
 
@@ -39,7 +43,8 @@ Error MakeRemovalError(std::string_view path, int error_number) {
 }
 
 Result<> LookUpTarget(const real_runtime::OwnedDescriptor& parent, const std::string& name,
-                      std::string_view path, bool is_recursive, DirectoryEntries& entries) {
+                      std::string_view path, bool is_recursive, DirectoryEntries& entries,
+                      std::set<FileIdentity>& named_directories) {
   struct statx status{};
   if (statx(parent.Get(), name.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE | STATX_INO, &status) !=
       0) {
@@ -48,10 +53,18 @@ Result<> LookUpTarget(const real_runtime::OwnedDescriptor& parent, const std::st
   if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
     return MakeError(ErrorCode::kInvalidArgument, "refusing to remove the mount point {:?}", path);
   }
+  if (S_ISLNK(status.stx_mode) && path.ends_with('/')) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "refusing to remove {:?}: it is a symbolic link; name its target, or omit the "
+                     "slash to remove the link",
+                     path);
+  }
   if (!S_ISDIR(status.stx_mode)) {
+    if (path.ends_with('/')) return std::unexpected(MakeRemovalError(path, ENOTDIR));
     entries.files.emplace_back(status.stx_ino, name);
   } else if (is_recursive) {
     entries.subdirectories.push_back(name);
+    named_directories.insert({makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino});
   } else {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is a directory; add -r", path);
   }
@@ -71,54 +84,31 @@ RemovalTargets FindRemovalTargets(const std::vector<std::string>& paths, bool is
       targets.errors.push_back(
           MakeError(ErrorCode::kInvalidArgument, "refusing to remove {:?}", path).error());
     } else {
-      paths_by_parent[trimmed.parent_path()].emplace(std::move(name), path);
+      std::string_view& spelling = paths_by_parent[trimmed.parent_path()][std::move(name)];
+      // Of two spellings, the one with a final slash has the stricter check.
+      if (!spelling.ends_with('/')) spelling = path;
     }
   }
   for (auto& [parent_path, paths_by_name] : paths_by_parent) {
-    const real_runtime::OwnedDescriptor parent = OpenParent(parent_path);
+    const Result<TrustedDirectory> parent = OpenTrustedDirectory(parent_path);
     if (!parent) {
-      const int error_number = errno;
       for (const auto& [name, path] : paths_by_name) {
-        targets.errors.push_back(MakeRemovalError(path, error_number));
+        targets.errors.push_back(
+            MakeError(ErrorCode::kIo, "cannot remove {:?}: {}", path, parent.error().message)
+                .error());
       }
       continue;
     }
     DirectoryEntries entries;
-    TakeListedFiles(parent, paths_by_name, mount_point_names, entries);
+    TakeListedFiles(parent->descriptor, paths_by_name, mount_point_names, entries);
     for (const auto& [name, path] : paths_by_name) {
-      const Result<> result = LookUpTarget(parent, name, path, is_recursive, entries);
+      const Result<> result = LookUpTarget(parent->descriptor, name, path, is_recursive, entries,
+                                           targets.named_directories);
       if (!result) targets.errors.push_back(result.error());
     }
-    targets.directories.emplace_back(parent_path, std::move(entries));
+    targets.parents.push_back({parent_path, parent->identity, std::move(entries)});
   }
   return targets;
-}
-
-Result<std::vector<std::string>> PathListReader::ReadPaths(size_t max_count) {
-  std::vector<std::string> paths;
-  for (std::string path; paths.size() < max_count && std::getline(input_, path, separator_);) {
-    if (path.contains('\0')) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "the list has a null byte; add -0 if it comes from 'find -print0', or save "
-                       "it as UTF-8");
-    }
-    if (separator_ == '\n') TrimLine(path);
-    if (!path.empty()) paths.push_back(std::move(path));
-  }
-  if (input_.bad()) return MakeError(ErrorCode::kIo, "cannot read the list of paths");
-  return paths;
-}
-
-// A name can start or end with these bytes too, so the first line is left as it is if it exists.
-void PathListReader::TrimLine(std::string& line) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  if (!uses_carriage_returns_) {
-    struct stat status{};
-    const bool exists = lstat(line.c_str(), &status) == 0;
-    uses_carriage_returns_ = !exists && line.ends_with('\r');
-    if (!exists && line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
-  }
-  if (*uses_carriage_returns_ && line.ends_with('\r')) line.pop_back();
 }
 
 }  // namespace wutong::cli

@@ -3,8 +3,10 @@
 #include <iostream>
 
 #include "cli/command.h"
+#include "cli/path_list_reader.h"
 #include "cli/progress_bar.h"
 #include "cli/tree_remover.h"
+#include "real_runtime/descriptor_limit.h"
 
 namespace wutong::cli {
 namespace {
@@ -32,9 +34,33 @@ void RunWorkers(TreeRemover& remover, size_t thread_count, std::optional<Progres
   }
 }
 
-Result<> RemovePaths(RemoveArguments arguments) {
+// Returns the number of refused paths.
+Result<uint64_t> RemoveListedPaths(const RemoveArguments& arguments, TreeRemover& remover,
+                                   std::optional<ProgressBar>& progress) {
   // Bounds the memory for a list of any length.
   constexpr size_t kMaxPathCount = 200'000;
+  uint64_t refused_count = 0;
+  const auto report_refusal = [&refused_count](const Error& error) {
+    ++refused_count;
+    fmt::print(stderr, "wutong: {}\n", DescribeError(error));
+  };
+  for (PathListReader reader(std::cin, arguments.uses_null_separator);;) {
+    std::vector<Result<std::string>> records = TRY(reader.ReadPaths(kMaxPathCount));
+    if (records.empty()) return refused_count;
+    std::vector<std::string> paths;
+    for (Result<std::string>& record : records) {
+      if (record) {
+        paths.push_back(*std::move(record));
+      } else {
+        report_refusal(record.error());
+      }
+    }
+    for (const Error& error : remover.AddPaths(paths)) report_refusal(error);
+    RunWorkers(remover, arguments.thread_count, progress);
+  }
+}
+
+Result<> RemovePaths(RemoveArguments arguments) {
   if (arguments.paths.empty() && !arguments.reads_standard_input) {
     return MakeError(ErrorCode::kInvalidArgument, "name the paths to remove, or add --stdin");
   }
@@ -42,24 +68,20 @@ Result<> RemovePaths(RemoveArguments arguments) {
     arguments.options.min_kept_time =
         time(nullptr) - static_cast<time_t>(std::ceil(*arguments.min_age_seconds));
   }
+  real_runtime::RaiseDescriptorLimit();  // Each level of a tree holds descriptors.
   TreeRemover remover(arguments.options);
   std::optional<ProgressBar> progress;
   if (!arguments.options.is_dry_run) progress.emplace("removing", "entries");
   if (const std::vector<Error> errors = remover.AddPaths(arguments.paths); !errors.empty()) {
     return std::unexpected(errors.front());
   }
+  const uint64_t refused_count =
+      arguments.reads_standard_input ? TRY(RemoveListedPaths(arguments, remover, progress)) : 0;
+  remover.EndPaths();
   RunWorkers(remover, arguments.thread_count, progress);
-  for (PathListReader reader(std::cin, arguments.uses_null_separator);
-       arguments.reads_standard_input;) {
-    const std::vector<std::string> paths = TRY(reader.ReadPaths(kMaxPathCount));
-    if (paths.empty()) break;
-    for (const Error& error : remover.AddPaths(paths)) {
-      fmt::print(stderr, "wutong: {}\n", DescribeError(error));
-    }
-    RunWorkers(remover, arguments.thread_count, progress);
-  }
-  if (remover.GetErrorCount() == 0) return {};
-  return MakeError(ErrorCode::kIo, "{} entries could not be removed", remover.GetErrorCount());
+  const uint64_t error_count = refused_count + remover.GetErrorCount();
+  if (error_count == 0) return {};
+  return MakeError(ErrorCode::kIo, "{} entries could not be removed", error_count);
 }
 
 }  // namespace

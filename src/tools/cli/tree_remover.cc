@@ -54,6 +54,7 @@ struct TreeRemover::Directory {
   real_runtime::OwnedDescriptor descriptor;
   DirectoryStream stream;
   DirectoryEntries arguments;             // If `parent` is null.
+  FileIdentity checked_identity;          // Likewise.
   std::atomic<size_t> pending_count = 0;  // Its jobs and its open subdirectories.
   std::atomic<bool> is_kept = false;      // It, or an entry, is too recent or has failed.
 
@@ -74,15 +75,31 @@ TreeRemover::TreeRemover(RemovalOptions options) : options_(options) {
 
 std::vector<Error> TreeRemover::AddPaths(const std::vector<std::string>& paths) {
   RemovalTargets targets = FindRemovalTargets(paths, options_.is_recursive, mount_point_names_);
-  for (auto& [path, entries] : targets.directories) {
-    found_count_ += entries.files.size() + entries.subdirectories.size();
-    const auto directory = std::make_shared<Directory>();
-    directory->name = std::move(path);
-    directory->arguments = std::move(entries);
-    PushJob({Job::Kind::kOpenParent, directory});
+  if (options_.min_kept_time) named_directories_.merge(targets.named_directories);
+  for (TargetParent& parent : targets.parents) {
+    found_count_ += parent.entries.files.size() + parent.entries.subdirectories.size();
+    if (options_.min_kept_time && !parent.entries.subdirectories.empty()) {
+      deferred_parents_.push_back(
+          {parent.path,
+           parent.identity,
+           {.subdirectories = std::exchange(parent.entries.subdirectories, {})}});
+    }
+    PushParent(std::move(parent));
   }
-  error_count_ += targets.errors.size();
   return std::move(targets.errors);
+}
+
+void TreeRemover::EndPaths() {
+  for (TargetParent& parent : std::exchange(deferred_parents_, {})) PushParent(std::move(parent));
+}
+
+void TreeRemover::PushParent(TargetParent parent) {
+  if (parent.entries.files.empty() && parent.entries.subdirectories.empty()) return;
+  const auto directory = std::make_shared<Directory>();
+  directory->name = std::move(parent.path);
+  directory->checked_identity = parent.identity;
+  directory->arguments = std::move(parent.entries);
+  PushJob({Job::Kind::kOpenParent, directory});
 }
 
 void TreeRemover::PushJob(Job job) {
@@ -123,12 +140,16 @@ void TreeRemover::RunJob(Job& job) {
 }
 
 void TreeRemover::EnterParent(const std::shared_ptr<Directory>& directory) {
-  directory->descriptor = OpenParent(directory->name);
-  if (!directory->descriptor) {
+  Result<TrustedDirectory> opened = OpenTrustedDirectory(directory->name);
+  if (!opened) {
     // Another of the paths may have contained it.
-    if (errno != ENOENT) ReportError(*directory, ".", errno);
+    if (opened.error().posix_errno != ENOENT) ReportError(*directory, ".", opened.error().message);
     return;
   }
+  if (opened->identity != directory->checked_identity) {
+    return ReportError(*directory, ".", "another directory has replaced it since the check");
+  }
+  directory->descriptor = std::move(opened->descriptor);
   // A batch needs a readable descriptor, and a single unlink no permission to read.
   if (auto readable = OpenSubdirectory(directory->descriptor, ".")) {
     directory->descriptor = std::move(readable);
@@ -209,7 +230,10 @@ bool TreeRemover::IsOldEnough(Directory& directory, const std::string& name) {
     if (errno != ENOENT) ReportError(directory, name, errno);
     return false;
   }
-  if (status.st_mtime < options_.min_kept_time) return true;
+  if (status.st_mtime < options_.min_kept_time &&
+      !named_directories_.contains({status.st_dev, status.st_ino})) {
+    return true;
+  }
   directory.is_kept = true;
   return false;
 }
@@ -283,10 +307,14 @@ void TreeRemover::WaitForRateLimit(size_t entry_count) {
 }
 
 void TreeRemover::ReportError(Directory& directory, const std::string& name, int error_number) {
+  ReportError(directory, name, std::generic_category().message(error_number));
+}
+
+void TreeRemover::ReportError(Directory& directory, const std::string& name,
+                              std::string_view cause) {
   directory.is_kept = true;
   ++error_count_;
-  fmt::print(stderr, "wutong: cannot remove {:?}: {}\n", directory.GetPath(name),
-             std::generic_category().message(error_number));
+  fmt::print(stderr, "wutong: cannot remove {:?}: {}\n", directory.GetPath(name), cause);
 }
 
 }  // namespace wutong::cli

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -29,13 +30,16 @@ class TreeRemover {
  public:
   explicit TreeRemover(RemovalOptions options);
 
-  // Queues `paths`, except those for which it returns the error of FindRemovalTargets.
+  // Queues `paths`, except those for which it returns the error of FindRemovalTargets. With
+  // `min_kept_time`, directories wait for EndPaths, because a later path may name one inside them.
   std::vector<Error> AddPaths(const std::vector<std::string>& paths);
+  void EndPaths();
   // Returns when no work is left. Call it from each thread, after AddPaths.
   void RunWorker();
 
   uint64_t GetFoundCount() const { return found_count_; }
   uint64_t GetRemovedCount() const { return removed_count_; }
+  // Omits the errors that AddPaths has returned.
   uint64_t GetErrorCount() const { return error_count_; }
 
  private:
@@ -47,12 +51,14 @@ class TreeRemover {
     std::vector<std::string> names;
   };
 
+  void PushParent(TargetParent parent);
   void PushJob(Job job);
   void RunJob(Job& job);
   void EnterParent(const std::shared_ptr<Directory>& directory);
   void EnterSubdirectory(const std::shared_ptr<Directory>& parent, const std::string& name);
   void ListEntries(const std::shared_ptr<Directory>& directory);
   void PushEntries(const std::shared_ptr<Directory>& directory, DirectoryEntries entries);
+  // Also returns false for a directory among the given paths.
   bool IsOldEnough(Directory& directory, const std::string& name);
   void UnlinkFiles(Directory& directory, std::vector<std::string> names);
   void RemoveEntry(Directory& directory, const std::string& name, int flags);
@@ -60,9 +66,13 @@ class TreeRemover {
   void EndJob(std::shared_ptr<Directory> directory);
   void WaitForRateLimit(size_t entry_count);
   void ReportError(Directory& directory, const std::string& name, int error_number);
+  void ReportError(Directory& directory, const std::string& name, std::string_view cause);
 
   const RemovalOptions options_;
   std::set<std::string> mount_point_names_;  // The last components only.
+  // These two are used with `min_kept_time`.
+  std::set<FileIdentity> named_directories_;
+  std::vector<TargetParent> deferred_parents_;
   std::atomic<uint64_t> found_count_ = 0;
   std::atomic<uint64_t> removed_count_ = 0;
   std::atomic<uint64_t> error_count_ = 0;
