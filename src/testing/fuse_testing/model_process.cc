@@ -269,19 +269,25 @@ Task<Result<>> ModelProcess::RenameEntry(Location source, Location target, uint3
                                          bool revalidates) {
   const EntryPointer moved = CO_TRY(co_await FindEntry(source, revalidates, /*has_lock=*/true));
   if (!moved->inode) co_return MakePosixError(ENOENT);
-  const InodePointer replaced =
-      CO_TRY(co_await FindEntry(target, /*revalidates=*/true, /*has_lock=*/true))->inode;
+  const EntryPointer other =
+      CO_TRY(co_await FindEntry(target, /*revalidates=*/true, /*has_lock=*/true));
+  const InodePointer replaced = other->inode;
+  const bool is_exchange = flags == RENAME_EXCHANGE;
   if (replaced && flags == RENAME_NOREPLACE) co_return MakePosixError(EEXIST);
   if (replaced == moved->inode) co_return {};
   const bool is_directory = IsDirectory(*moved->inode);
   CO_TRY(co_await CheckRemoval(*source.parent, *moved->inode, is_directory));
-  if (replaced) CO_TRY(co_await CheckRemoval(*target.parent, *replaced, is_directory));
+  if (replaced) {
+    CO_TRY(co_await CheckRemoval(*target.parent, *replaced,
+                                 is_exchange ? IsDirectory(*replaced) : is_directory));
+  }
   const fuse_rename2_in arguments{std::to_underlying(target.parent->node), flags};
   CO_TRY(
       co_await SendRequest(FUSE_RENAME2, *source.parent,
                            EncodeArguments(arguments) + source.name + '\0' + target.name + '\0'));
-  if (replaced) RecordUnlink(*replaced);
+  if (replaced && !is_exchange) RecordUnlink(*replaced);
   MoveEntry(moved, target.parent, target.name);
+  if (is_exchange) MoveEntry(other, source.parent, source.name);
   source.parent->has_invalid_size = target.parent->has_invalid_size = true;
   co_return {};
 }

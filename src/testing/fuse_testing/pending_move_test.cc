@@ -41,6 +41,42 @@ TEST(PendingMoveTest, PathWalkFindsDirectoryThatReplacedTheMovedOne) {
   EXPECT_TRUE(farm.WaitForCall(rename));
 }
 
+// Renames "b/shot" to `target` on the mounted node. Expects that `path` has there the attributes
+// that a peer has seen during the rename's wait.
+void ExpectAttributesOfPeer(const std::string& target, uint32_t flags, const std::string& path) {
+  SlowKernelCache slow_cache;
+  ScriptedFarm farm(SystemCall::kRename);
+  farm.GetKernel().DisableDelaysAndEvictions();
+  ModelProcess renamer(farm.GetKernel(), /*uid=*/0);
+  ModelProcess observer(farm.GetKernel(), /*uid=*/0);
+  farm.Call(kPeer, &PathClient::MakeDirectory, "/b/shot");
+  farm.Call(kPeer, &PathClient::WriteFile, "/a/current", "old");
+  farm.RunFor(2s);
+  farm.Call(kRefreshedPeer, &PathClient::GetAttributes, "/b/shot");
+  farm.GetFileSystem(kRefreshedPeer).SetKernelCache(&slow_cache);
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(farm.RunTask(kMountedNode, observer.GetPathStatus(path)));
+  }
+
+  const auto rename = farm.StartTask(kMountedNode, renamer.RenamePath("b/shot", target, flags));
+  farm.RunFor(50ms);
+  ASSERT_TRUE(S_ISDIR(farm.Call(kPeer, &PathClient::GetAttributes, "/" + target).status.mode));
+  ASSERT_FALSE(rename->has_value());
+  const fuse_attr local = farm.RunTask(kMountedNode, observer.GetPathStatus(path)).value();
+  EXPECT_TRUE(farm.WaitForCall(rename));
+  const fs::Attributes expected = farm.Call(kPeer, &PathClient::GetAttributes, "/" + path);
+  EXPECT_EQ(local.ino, expected.serial_number);
+  EXPECT_EQ(local.nlink, expected.status.link_count);
+}
+
+TEST(PendingMoveTest, ExchangedFileLosesItsCachedName) {
+  ExpectAttributesOfPeer("a/current", RENAME_EXCHANGE, "a/current");
+}
+
+TEST(PendingMoveTest, FormerParentLosesItsCachedAttributes) {
+  ExpectAttributesOfPeer("a/shot", /*flags=*/0, "b");
+}
+
 TEST(PendingMoveTest, EarlyReleaseOfFileBlocksTargetDirectory) {
   ScriptedFarm farm(SystemCall::kRename, {true, true}, /*node_count=*/6);
   ModelProcess renamer(farm.GetKernel(), /*uid=*/0);

@@ -510,7 +510,13 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
   fs::RenameRequest rename{request.inode, source.name, policy.nodes.ResolveNode(target.parent),
                            target.name, CO_TRY(ParseRenameFlags(arguments.flags))};
   const bool is_exchange = rename.mode == fs::RenameMode::kExchange;
+  // Peers see the rename before the kernel does, so its entries end as after a peer's rename.
   rename.prepare_peer_wait = [&] {
+    for (const EntryKey& key : {source, target}) {
+      for (const FuseNodeId node : policy.nodes.ListNodes(policy.nodes.ResolveNode(key.parent))) {
+        ExpireName(context, {node, key.name});
+      }
+    }
     const TimePoint now = context.loop.GetTime();
     context.cache.ExpireSuspectEntries(policy.entries.SuspectPendingMove(source, target, now));
     if (!is_exchange) return;
@@ -559,12 +565,6 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
   holders.GetNames().RecordRenamedName(request, rename.target_parent, target.name,
                                        outcome.moved_inode);
   if (outcome.needs_release) {
-    // Peers see the rename before the kernel does, so its entries end as after a peer's rename.
-    for (const EntryKey& key : {source, target}) {
-      for (const FuseNodeId node : policy.nodes.ListNodes(policy.nodes.ResolveNode(key.parent))) {
-        ExpireName(context, {node, key.name});
-      }
-    }
     rename.prepare_peer_wait();
     co_await context.file_system.ReleaseRenamedFile(outcome.moved_inode);
   }
