@@ -2,8 +2,8 @@
 
 Writes tests/images/under-load/NAME.tar.xz: a four-node cluster whose nodes were killed while 16
 threads published and deleted files, and a manifest of the calls that had returned. Node 3 dies
-first, so the image also has degraded groups and substitutes. Run it as root, with WUTONG_BINARY
-set to the release.
+first, so the image also has degraded groups and substitutes. From format 4 on, it has a quota, and
+a snapshot that was taken under that load. Run it as root, with WUTONG_BINARY set to the release.
 """
 
 import contextlib
@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster_image import IMAGE_DIRECTORY, archive_cluster, generate_contents, write_file
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, run_wutong, wait_until
 from posix_support import run_in_parallel
 
 LOADED_IMAGE_DIRECTORY = IMAGE_DIRECTORY / "under-load"
@@ -27,6 +27,8 @@ FRAME_SIZES = (0, 300, 300, 5000, 5000, 9000, 9000, 20_000, 70_000, 70_000)
 LARGE_FRAME_SIZES = (600_000, 2_300_000)
 SPARSE_OFFSETS = (70 << 20, 200 << 20, 300 << 30)
 SPARSE_PIECE_SIZE = 20_000
+SNAPSHOT_NAME = "monday"
+QUOTA_FILE_LIMIT = 100_000
 
 
 def consume_ranges(cluster):
@@ -65,6 +67,14 @@ def publish_until_error(mount, writer_index, manifest):
                 manifest["removed"].add(removed_path)
 
 
+def create_snapshot(mount, manifest):
+    """Returns a manifest of the frames that no call changed while the snapshot was taken."""
+    published_paths, removed_paths = set(manifest["published"]), set(manifest["removed"])
+    run_wutong("snapshot", "create", mount, SNAPSHOT_NAME)
+    return {"published": sorted(published_paths & set(manifest["published"])),
+            "removed": sorted(removed_paths)}
+
+
 def write_image(image_path, directory):
     manifest = {"published": set(), "removed": set()}
     cluster = LocalCluster(directory, NODE_COUNT, disk_size="128M",
@@ -77,6 +87,8 @@ def write_image(image_path, directory):
         consume_ranges(cluster)
         cluster.stop()
         cluster.start("stripe_count=16")
+        (cluster.mounts[0] / "shared").mkdir()
+        run_wutong("quota", "set", cluster.mounts[0] / "shared", "--files", QUOTA_FILE_LIMIT)
         orphan = (cluster.mounts[2] / "orphan").open("wb", buffering=0)
         orphan.write(generate_contents("orphan", 3 << 20))
         (cluster.mounts[2] / "orphan").unlink()
@@ -86,6 +98,8 @@ def write_image(image_path, directory):
                 executor.submit(publish_until_error, cluster.mounts[index % NODE_COUNT], index,
                                 manifest)
             try:
+                wait_until(lambda: len(manifest["published"]) > 200, interval=0.001)
+                snapshot_manifest = create_snapshot(cluster.mounts[1], manifest)
                 wait_until(lambda: len(manifest["published"]) > 500, interval=0.001)
                 cluster.kill_nodes(3)
                 wait_until(lambda: len(manifest["published"]) > 1000, interval=0.001)
@@ -93,7 +107,8 @@ def write_image(image_path, directory):
                 cluster.kill_nodes(0, 1, 2)
     finally:
         cluster.stop()
-    archive_cluster(cluster, {key: sorted(paths) for key, paths in manifest.items()}, image_path)
+    manifest = {key: sorted(paths) for key, paths in manifest.items()}
+    archive_cluster(cluster, manifest | {"snapshot": snapshot_manifest}, image_path)
 
 
 if __name__ == "__main__":

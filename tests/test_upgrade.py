@@ -13,8 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster_image import MANIFEST_NAME, generate_contents
-from loaded_image import LOADED_IMAGE_DIRECTORY, NODE_COUNT, SPARSE_OFFSETS, SPARSE_PIECE_SIZE
-from local_cluster import WUTONG, LocalCluster, publish_files, verify_files, wait_until
+from loaded_image import (LOADED_IMAGE_DIRECTORY, NODE_COUNT, QUOTA_FILE_LIMIT, SNAPSHOT_NAME,
+                          SPARSE_OFFSETS, SPARSE_PIECE_SIZE)
+from local_cluster import WUTONG, LocalCluster, publish_files, run_wutong, verify_files, wait_until
 from network_namespace import NetworkNamespace
 from posix_support import select_size
 
@@ -114,7 +115,8 @@ def image_cluster(local_directory, request):
         yield cluster
 
 
-@pytest.mark.parametrize("image_cluster", ["format-1", "format-2", "format-3"], indirect=True)
+@pytest.mark.parametrize("image_cluster", [f"format-{number}" for number in (1, 2, 3, 4)],
+                         indirect=True)
 def test_cluster_that_was_killed_under_load_opens_whole(image_cluster):
     start_and_verify(image_cluster)
     mounts = image_cluster.mounts
@@ -134,6 +136,38 @@ def test_cluster_that_was_killed_under_load_opens_whole(image_cluster):
     (mounts[1] / "sparse").unlink()
     for directory in mounts[1].iterdir():
         shutil.rmtree(directory)
+    image_cluster.check_file_system()
+
+
+@pytest.mark.parametrize("image_cluster", ["format-4"], indirect=True)
+def test_snapshot_and_quota_of_killed_cluster_are_whole(image_cluster):
+    image_cluster.start()
+    mount = image_cluster.mounts[0]
+
+    def wait_for_quota_usage():
+        def list_quotas():
+            rows = json.loads(run_wutong("quota", "list", mount, "--json").stdout)
+            return [(row["path"], row["max_file_count"], row["file_count"]) for row in rows]
+
+        file_count = 1 + len(os.listdir(mount / "shared"))
+        wait_until(lambda: list_quotas() == [("/shared", QUOTA_FILE_LIMIT, file_count)], 120)
+
+    wait_for_quota_usage()
+    snapshot_manifest = image_cluster.manifest["snapshot"]
+    assert set(snapshot_manifest["published"]) & set(image_cluster.manifest["removed"])
+    for path in (mount / "shared").iterdir():
+        path.unlink()
+    wait_for_quota_usage()
+
+    snapshot_directory = image_cluster.directory / "snapshots"
+    snapshot_directory.mkdir()
+    run_wutong("snapshot", "mount", mount, snapshot_directory)
+    try:
+        verify_image_files(snapshot_directory / SNAPSHOT_NAME, snapshot_manifest)
+    finally:
+        subprocess.run(["umount", "--lazy", snapshot_directory], check=True, timeout=60)
+    run_wutong("snapshot", "delete", mount, SNAPSHOT_NAME)
+    wait_until(lambda: not json.loads(run_wutong("snapshot", "list", mount, "--json").stdout), 120)
     image_cluster.check_file_system()
 
 
