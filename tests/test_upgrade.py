@@ -150,7 +150,8 @@ def test_snapshot_and_quota_of_killed_cluster_are_whole(image_cluster):
             return [(row["path"], row["max_file_count"], row["file_count"]) for row in rows]
 
         file_count = 1 + len(os.listdir(mount / "shared"))
-        wait_until(lambda: list_quotas() == [("/shared", QUOTA_FILE_LIMIT, file_count)], 120)
+        expected_row = str(mount / "shared"), QUOTA_FILE_LIMIT, file_count
+        wait_until(lambda: list_quotas() == [expected_row], 120)
 
     wait_for_quota_usage()
     snapshot_manifest = image_cluster.manifest["snapshot"]
