@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(wutong VERSION 0.3.0 LANGUAGES CXX)
+project(wutong VERSION 0.3.1 LANGUAGES CXX)
 
 option(WUTONG_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(WUTONG_SANITIZE_THREADS "Build with ThreadSanitizer" OFF)

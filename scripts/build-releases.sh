@@ -24,3 +24,4 @@ build_release() (
 
 build_release 0.1.0 e5a90b0
 build_release 0.2.1 0870ca8
+build_release 0.3.0 c914c94

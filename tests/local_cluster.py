@@ -18,6 +18,7 @@ WUTONG = Path(os.environ.get("WUTONG_BINARY", Path(__file__).parents[1] / "build
 # Names in a directory are cached for as long as it has been unchanged, up to one second.
 FULL_TIMEOUT_AGE = 1.1
 NEXT_RELEASE = WUTONG.parent / "tests/wutong_next_release"
+LAST_RELEASE = WUTONG.parent / "wutong-0.3.0"
 UNSAVED_WRITES_EXIT_CODE = 3
 # If the tests run under sudo, `wutong local up` would give each root directory to that user.
 os.environ.pop("SUDO_UID", None)

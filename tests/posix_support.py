@@ -21,6 +21,10 @@ libc = ctypes.CDLL(None, use_errno=True)
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 
 
+def requires_release(program):
+    return pytest.mark.skipif(not program.exists(), reason="scripts/build-releases.sh builds it")
+
+
 def select_size(default_size, full_size):
     """Returns `full_size` if the environment has WUTONG_FULL_SIZE=1."""
     return full_size if os.environ.get("WUTONG_FULL_SIZE") == "1" else default_size

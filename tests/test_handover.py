@@ -17,8 +17,10 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import NEXT_RELEASE, WUTONG, is_waiting_for_reply, run_wutong, wait_until
-from posix_support import call_libc, get_errno, requires_root, run_command
+import local_cluster
+from local_cluster import (LAST_RELEASE, NEXT_RELEASE, WUTONG, is_waiting_for_reply, run_wutong,
+                           wait_until)
+from posix_support import call_libc, get_errno, requires_release, requires_root, run_command
 from remote_interpreter import RemoteInterpreter
 
 LOCK = "fcntl.flock(file, fcntl.LOCK_EX)"
@@ -250,16 +252,27 @@ def test_stalled_call_refuses_restart_and_completes_later(cluster):
     assert (cluster.mounts[0] / "lock").read_bytes() == b"data"
 
 
-@pytest.mark.skipif(os.environ.get("WUTONG_FULL_SIZE") != "1", reason="saturates several cores")
-def test_workloads_see_no_error_while_every_node_is_upgraded(cluster):
+@pytest.mark.parametrize("old_program, new_program", [
+    pytest.param(LAST_RELEASE, WUTONG, id="from_last_release",
+                 marks=requires_release(LAST_RELEASE)),
+    pytest.param(WUTONG, NEXT_RELEASE, id="to_next_release")])
+def test_workloads_see_no_error_while_every_node_is_upgraded(create_cluster, monkeypatch,
+                                                             old_program, new_program):
+    monkeypatch.setattr(local_cluster, "WUTONG", old_program)
+    cluster = create_cluster()
+    initial_level = cluster.get_status()["feature_level"]
+    # The second step is a rollback.
+    steps = [(2, new_program), (2, old_program), (2, new_program), (1, new_program),
+             (0, new_program)]
     workloads = [subprocess.Popen([sys.executable, WORKLOADS, mount, str(index)],
                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
                  for index, mount in enumerate(cluster.mounts)]
     try:
         assert [workload.stdout.readline() for workload in workloads] == ["started\n"] * 3
-        for index in (2, 1, 0):
-            cluster.restart_node(index, NEXT_RELEASE)
+        for index, program in steps:
+            cluster.restart_node(index, program)
             cluster.wait_for_health()
+        wait_until(lambda: cluster.get_status()["feature_level"] > initial_level)
         for workload in workloads:
             workload.stdin.close()
         reports = [json.loads(workload.stdout.readline()) for workload in workloads]

@@ -6,17 +6,22 @@ import pytest
 
 import local_cluster
 from campaign.recorded_load import RecordedLoad
-from local_cluster import NEXT_RELEASE, WUTONG, publish_files, run_wutong, verify_files, wait_until
+from local_cluster import (LAST_RELEASE, NEXT_RELEASE, WUTONG, publish_files, run_wutong,
+                           verify_files, wait_until)
+from posix_support import requires_release
 
-LAST_RELEASE = WUTONG.parent / "wutong-0.2.1"
+RELEASE_0_2_1 = WUTONG.parent / "wutong-0.2.1"
+FEATURE_LEVEL = 4
 
 
-@pytest.mark.parametrize("old_program, new_program", [
-    pytest.param(LAST_RELEASE, WUTONG, id="from_last_release", marks=pytest.mark.skipif(
-        not LAST_RELEASE.exists(), reason="scripts/build-releases.sh builds it")),
-    pytest.param(WUTONG, NEXT_RELEASE, id="to_next_release")])
+@pytest.mark.parametrize("old_program, new_program, new_level", [
+    pytest.param(RELEASE_0_2_1, WUTONG, FEATURE_LEVEL, id="from_0_2_1",
+                 marks=requires_release(RELEASE_0_2_1)),
+    pytest.param(LAST_RELEASE, WUTONG, FEATURE_LEVEL, id="from_last_release",
+                 marks=requires_release(LAST_RELEASE)),
+    pytest.param(WUTONG, NEXT_RELEASE, FEATURE_LEVEL + 1, id="to_next_release")])
 def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch, old_program,
-                                                     new_program):
+                                                     new_program, new_level):
     monkeypatch.setattr(local_cluster, "WUTONG", old_program)
     cluster = create_cluster(4, disk_size="1G")
     initial_level = cluster.get_status()["feature_level"]
@@ -46,7 +51,7 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch
         assert "UPGRADE_INCOMPLETE" in str(cluster.get_status()["warnings"])
         replace_program(3, new_program, "kill")
     assert load.check_results(), load.failure_summary
-    assert cluster.get_status()["feature_level"] == initial_level + 1
+    assert cluster.get_status()["feature_level"] == new_level > initial_level
     assert "UPGRADE_INCOMPLETE" not in str(cluster.get_status()["warnings"])
 
     def check_refusal(message):
@@ -55,17 +60,17 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch
         assert message in cluster.read_log(3)
 
     cluster.stop_node(3)
-    if old_program == LAST_RELEASE:
+    if old_program == RELEASE_0_2_1:
         # It opens its disk before it joins.
         check_refusal("the disk has format version 4")
         config_path = cluster.get_config_path(3)
         config_path.write_text("has_disk = false\n" + config_path.read_text())
-    check_refusal(f"the cluster has feature level {initial_level + 1}")
+    check_refusal(f"the cluster has feature level {new_level}")
 
 
-@pytest.mark.skipif(not LAST_RELEASE.exists(), reason="scripts/build-releases.sh builds it")
+@requires_release(RELEASE_0_2_1)
 def test_absent_workstation_does_not_keep_feature_level(create_cluster, monkeypatch):
-    monkeypatch.setattr(local_cluster, "WUTONG", LAST_RELEASE)
+    monkeypatch.setattr(local_cluster, "WUTONG", RELEASE_0_2_1)
     cluster = create_cluster(4, settings={"3:has_disk": False, "backfill_delay_seconds": 5})
     initial_level = cluster.get_status()["feature_level"]
     files = publish_files(cluster.mounts[3], "frame", (0, 5000, 300_000))
@@ -74,15 +79,15 @@ def test_absent_workstation_does_not_keep_feature_level(create_cluster, monkeypa
         cluster.stop_node(index)
         subprocess.run([WUTONG, "local", "start", cluster.directory, str(index)], check=True,
                        timeout=180)
-    wait_until(lambda: cluster.get_status()["feature_level"] == initial_level + 1)
+    wait_until(lambda: cluster.get_status()["feature_level"] == FEATURE_LEVEL > initial_level)
     monkeypatch.setattr(local_cluster, "WUTONG", WUTONG)
     cluster.start_node(3)
     verify_files(cluster.mounts[3], files)
 
 
-@pytest.mark.skipif(not LAST_RELEASE.exists(), reason="scripts/build-releases.sh builds it")
+@requires_release(RELEASE_0_2_1)
 def test_new_commands_fail_until_every_node_is_upgraded(create_cluster, monkeypatch):
-    monkeypatch.setattr(local_cluster, "WUTONG", LAST_RELEASE)
+    monkeypatch.setattr(local_cluster, "WUTONG", RELEASE_0_2_1)
     cluster = create_cluster(3, disk_size="256M")
     monkeypatch.setattr(local_cluster, "WUTONG", WUTONG)
     farm = cluster.mounts[0]

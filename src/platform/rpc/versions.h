@@ -17,7 +17,7 @@ struct SupportedVersions {
   // Of the handshake and the frames.
   static inline VersionRange wire_versions{.max = 2, .min = 2};
   // Of the methods and the stored structures.
-  static inline VersionRange feature_levels{.max = 3, .min = 0};
+  static inline VersionRange feature_levels{.max = 4, .min = 0};
 };
 
 }  // namespace wutong::rpc
