@@ -157,7 +157,9 @@ def test_installed_files_work(farm):
             _wutong_complete wutong
             echo "${{COMPREPLY[@]}}" """).split() == [expected_completion]
 
-    notice = machine.run_script("systemctl enable etcd; apt install ./wutong_*.deb")
+    # The machine is a copy of this host, where install-dependencies.sh may have masked the unit.
+    notice = machine.run_script(
+        "systemctl unmask etcd; systemctl enable etcd; apt install ./wutong_*.deb")
     assert "systemctl disable --now etcd" in notice
     machine.run_script(read_blocks("deployment.md", "Create a cluster")[0])
     machine.run_script("systemctl stop wutong; dpkg --purge wutong\n"
