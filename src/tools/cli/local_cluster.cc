@@ -68,8 +68,9 @@ Result<> CheckMount(const host::Path& mount_point) {
   });
   std::future<Result<>> result = check.get_future();
   std::thread(std::move(check)).detach();
-  if (result.wait_for(kRejoinTimeout) == std::future_status::ready) return result.get();
-  return MakeError(ErrorCode::kTimeout, "mount {:?} does not answer", mount_point.string());
+  if (result.wait_for(kClusterStartTimeout) == std::future_status::ready) return result.get();
+  return MakeError(ErrorCode::kTimeout, "mount {:?} has not answered for {} s",
+                   mount_point.string(), kClusterStartTimeout / 1s);
 }
 
 Result<> CheckHealth(const NodeProcess& node) {
