@@ -50,6 +50,7 @@ class StarvedCaller:
     """Runs the statement `setup` at once. Needs root. Leaving the block waits for the call."""
 
     def __init__(self, setup=""):
+        self.output = b""  # The standard output of the call, once the block is left.
         self._lock_file = open(__file__)  # Parallel tests would starve each other's callers.
         fcntl.flock(self._lock_file, fcntl.LOCK_EX)
         core = find_quiet_core()
@@ -61,8 +62,8 @@ class StarvedCaller:
 
     def __exit__(self, exception_type, *_):
         with self._lock_file:
-            for process in (self._hog, self._caller):
-                process.communicate(timeout=60)
+            self._hog.communicate(timeout=60)
+            self.output = self._caller.communicate(timeout=60)[0]
         assert exception_type or self._caller.returncode == 0
 
     def is_runnable(self):
@@ -77,3 +78,9 @@ class StarvedCaller:
             wait_until(lambda: is_waiting_for_reply(self._caller.pid))
             self._hog.stdin.write(f"{seconds}\n".encode())
             self._hog.stdout.readline()
+
+    def end_starvation(self):
+        """Returns when the caller has exited, or waits for another reply."""
+        self._hog.kill()
+        wait_until(lambda: self._caller.poll() is not None
+                   or is_waiting_for_reply(self._caller.pid))

@@ -4,7 +4,6 @@ import contextlib
 import os
 import stat
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
 
 from background_load import keep_creating_files
 from local_cluster import FULL_TIMEOUT_AGE, wait_until
@@ -76,17 +75,14 @@ def test_crashed_node_leaves_no_cached_mode(cluster):
 def test_late_caller_caches_no_mode_past_lease_of_paused_node(cluster):
     peer, local = (cluster.mounts[index] / "shot" for index in (0, 2))
     peer.mkdir(0o700)
-    descriptor = os.open(local, os.O_PATH)
-    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as pause:
-        with StarvedCaller(f"descriptor = os.open({str(local)!r}, os.O_PATH)") as caller:
-            time.sleep(FULL_TIMEOUT_AGE + 0.2)
-            caller.start_call("os.fstat(descriptor)", cluster, [2], 8)
-            wait_until(caller.is_runnable, interval=0.001)
-            cluster.pause_node(2)
-            pause.callback(cluster.resume_node, 2)
+    with StarvedCaller(f"descriptor = os.open({str(local)!r}, os.O_PATH)") as caller:
+        time.sleep(FULL_TIMEOUT_AGE + 0.2)
+        # With its real-time priority, the caller repeats the call within the cache timeout.
+        caller.start_call("os.fstat(descriptor); print(os.fstat(descriptor).st_mode)", cluster, [2],
+                          50)
+        wait_until(caller.is_runnable, interval=0.001)
+        with cluster.keep_nodes_paused(2):
             peer.chmod(0o755)
             assert caller.is_runnable()
-        mode = pool.submit(get_mode, descriptor)
-        wait([mode], timeout=1)
-    os.close(descriptor)
-    assert mode.result() == 0o755, "stale mode"
+            caller.end_starvation()
+    assert stat.S_IMODE(int(caller.output)) == 0o755, "stale mode"

@@ -112,9 +112,11 @@ def test_stale_write_passes_fence_without_rule(create_cluster_without_rule, capf
 
 @requires_root
 def test_late_caller_of_paused_node_causes_stale_read_without_rule(create_cluster_without_rule):
-    cluster = create_cluster_without_rule("watchdog")
+    # The pause must start within 1 s of the reply, because the node then ends the grant itself.
     with pytest.raises(AssertionError, match="stale mode"):
-        grants.test_late_caller_caches_no_mode_past_lease_of_paused_node(cluster)
+        for _ in range(5):
+            grants.test_late_caller_caches_no_mode_past_lease_of_paused_node(
+                create_cluster_without_rule("watchdog"))
 
 
 @requires_root
