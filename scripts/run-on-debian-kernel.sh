@@ -46,8 +46,12 @@ cp "$script_directory/guest-init.sh" initramfs/init
 (cd initramfs && find . | cpio --quiet --create --format=newc) >initramfs.cpio
 mkfs.ext4 -q -E lazy_journal_init disk 16G >/dev/null
 
-# Nodes on this machine have the same priority. In a guest that they starve, etcd never starts.
-nice -n -10 qemu-system-x86_64 -accel tcg,thread=multi -cpu Westmere -smp 4 -m 3G -nodefaults \
+# In a starved guest, leases expire and etcd never starts. With autogroups, a nice value counts only
+# within a session, and each node on this machine has its own. So QEMU gets one too, and then needs
+# the parent-death signal to end with this script.
+setsid setpriv --pdeathsig KILL nice -n -15 \
+  sh -c '[ ! -e /proc/self/autogroup ] || echo -15 >/proc/self/autogroup; exec "$@"' - \
+  qemu-system-x86_64 -accel tcg,thread=multi -cpu Westmere -smp 4 -m 3G -nodefaults \
   -no-reboot -display none -serial stdio -serial file:exit-status \
   -kernel "$cache_directory/vmlinuz" -initrd initramfs.cpio \
   -append 'console=ttyS0 quiet panic=-1 mitigations=off no_timer_check maxcpus=1' \

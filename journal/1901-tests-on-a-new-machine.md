@@ -1,0 +1,17 @@
+# The tests failed on a new machine, and five on an overloaded one
+
+**Found by** an independent, model-run check of release 0.3.0 on a fresh machine.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| `test_installed_files_work`, always | `install-dependencies.sh` masks `etcd.service` before it installs the package. The test machine is an overlay of the host, so `systemctl enable etcd` failed there. Hosts that had the package before that script masked it hid this. | The test unmasks the unit in its own overlay. |
+| `local up`: "does not answer", twice | Its last step gave each mount 20 s, although the start may take 120 s. A mount that recovers from a crash waits for every runnable thread of the machine, which is the probable delay; those runs' logs were not kept. | That step has the timeout of the start. |
+| Two tests in QEMU | The guest's `nice -10` had no effect against nodes. With autogroups, a nice value counts only within a session, and each node has its own. So a guest shared one session's weight with all of pytest. | QEMU gets a session and an autogroup of nice -15. |
+| `test_late_caller_of_paused_node_causes_stale_read_without_rule` | The fence had to end within the 8 s of starvation, and an ordinary thread then had to call `fstat` within the cache timeout of 1 s. | The starvation ends when the peer's `chmod` has returned, and the real-time caller itself repeats the `fstat`. |
+
+A guest that runs `true` on three cores, beside six spinning sessions of nice -10, took 32 and 35 s before, and 13 and 14 s now, in alternating runs.
+That makes a guest's starvation less likely, but not impossible. `-icount` would make its clock independent of the host, but excludes the parallel CPUs that those tests' races need. It was not tried.
+
+The late caller's negative control still needs the node's pause to start within 1 s of its reply. Like its two siblings, it has five attempts to show the stale read. The positive test has one, and checks earlier than before.
+
+**Also found.** The only test of an upgrade by `node restart` under load was skipped by default. It now runs alone in CI, from the real release 0.3.0 too, and with a rollback.
