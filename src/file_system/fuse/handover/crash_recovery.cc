@@ -25,9 +25,7 @@ SavedNodeIds RecoverNodeIds(const CrashMemory& memory) {
     saved.nodes.emplace_back(id, node.parent, node.lookup_count, node.key_hash, node.is_moving,
                              node.is_retired, /*may_move=*/false, node.was_retired_unused,
                              node.handle_count);
-    if (!NodeIdTable::IsAlias(id)) continue;
-    saved.aliases[node.inode].push_back(id);
-    saved.alias_count = NodeIdTable::GetAliasNumber(id);
+    if (NodeIdTable::IsAlias(id)) saved.aliases[node.inode].push_back(id);
   }
   return saved;
 }

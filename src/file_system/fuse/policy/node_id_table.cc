@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/bit_mixing.h"
 #include "base/safety_rules.h"
 #include "fuse/handover/crash_state.h"
 
@@ -22,7 +23,11 @@ NodeIdTable::NodeList NodeIdTable::ListNodes(fs::InodeNumber inode) const {
 }
 
 FuseNodeId NodeIdTable::CreateAlias(fs::InodeNumber inode) {
-  const FuseNodeId alias{kAliasBit | ++alias_count_};
+  FuseNodeId alias = FuseNodeId::kNone;
+  // A crash resets the count.
+  while (alias == FuseNodeId::kNone || inodes_by_alias_.contains(alias)) {
+    alias = FuseNodeId{kAliasBit | MixBits(MixBits(inode) + ++alias_count_)};
+  }
   aliases_[inode].push_back(alias);
   inodes_by_alias_.emplace(alias, inode);
   return alias;

@@ -37,11 +37,11 @@ class NodeIdTable {
   };
 
   static bool IsAlias(FuseNodeId node) { return (std::to_underlying(node) & kAliasBit) != 0; }
-  static uint64_t GetAliasNumber(FuseNodeId alias) { return std::to_underlying(alias) ^ kAliasBit; }
   // An alias that has been forgotten gives the number of no inode.
   fs::InodeNumber ResolveNode(FuseNodeId node) const;
   // Returns the id that equals `inode`, which the kernel need not know, followed by the aliases.
   NodeList ListNodes(fs::InodeNumber inode) const;
+  // A file handle outlasts this table and the mount, so the id is a hash that includes `inode`.
   FuseNodeId CreateAlias(fs::InodeNumber inode);
 
   // From now on, a directory that the kernel has under another name gets an alias.
