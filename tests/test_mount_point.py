@@ -100,3 +100,27 @@ def test_failed_first_start_leaves_mount_point_unwritable(cluster):
     cluster.start_node(1)
     (mount / "shot").mkdir()
     assert os.listdir(cluster.mounts[0]) == ["shot"]
+
+
+@requires_root
+def test_reservation_protects_contents_of_local_directory(cluster):
+    mount = cluster.mounts[1]
+    cluster.stop_node(1)
+    run_wutong("umount", mount)
+    (mount / "shots/010").mkdir(parents=True)
+    (mount / "shots/010/frame").write_text("old")
+    (mount / "link").symlink_to(cluster.directory)
+    os.mkfifo(mount / "pipe")
+    reserve_arguments = ["reserve-mount-point", "--config", cluster.get_config_path(1)]
+    try:
+        assert "symbolic link" in run_wutong(*reserve_arguments).stderr
+        run_command("umount", "--no-canonicalize", mount)  # As systemd does at a shutdown.
+        assert get_errno(os.mkdir, mount / "shots/020") == errno.EPERM
+        for name in ("frame", "new_frame"):
+            assert get_errno((mount / "shots/010" / name).write_text, "new") == errno.EPERM
+        (cluster.directory / "unprotected").touch()
+    finally:
+        run_wutong(*reserve_arguments)
+        run_wutong("umount", mount)
+    assert (mount / "shots/010/frame").read_text() == "old"
+    shutil.rmtree(mount)

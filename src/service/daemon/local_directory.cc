@@ -11,21 +11,86 @@
 #include "fuse_linux/mounts/mount_table.h"
 
 namespace wutong::daemon {
+namespace {
+
+using real_runtime::OwnedDescriptor;
+
+Result<> SetImmutable(const OwnedDescriptor& file, const host::Path& path, bool is_immutable) {
+  if (int flags = 0; ioctl(file.Get(), FS_IOC_GETFLAGS, &flags) == 0) {
+    if (((flags & FS_IMMUTABLE_FL) != 0) == is_immutable) return {};
+    flags ^= FS_IMMUTABLE_FL;
+    if (ioctl(file.Get(), FS_IOC_SETFLAGS, &flags) == 0) return {};
+  }
+  return host::MakeSystemError("change the immutable attribute of", path);
+}
+
+bool IsImmutable(const OwnedDescriptor& file) {
+  int flags = 0;
+  return ioctl(file.Get(), FS_IOC_GETFLAGS, &flags) == 0 && (flags & FS_IMMUTABLE_FL) != 0;
+}
+
+Result<OwnedDescriptor> OpenEntry(const OwnedDescriptor& parent, const host::Path& path,
+                                  int flags) {
+  const host::Path name = path.filename();
+  OwnedDescriptor file(
+      openat(parent.Get(), name.c_str(), flags | O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  if (!file) return host::MakeSystemError("open", path);
+  return file;
+}
+
+Result<> SetTreeImmutable(const OwnedDescriptor& directory, const host::Path& path,
+                          bool is_immutable);
+
+Result<> SetEntryImmutable(const OwnedDescriptor& parent, const host::Path& path,
+                           std::filesystem::file_type type, bool is_immutable) {
+  switch (type) {
+    case std::filesystem::file_type::directory:
+      return SetTreeImmutable(TRY(OpenEntry(parent, path, O_DIRECTORY)), path, is_immutable);
+    case std::filesystem::file_type::regular:
+      return SetImmutable(TRY(OpenEntry(parent, path, O_NONBLOCK)), path, is_immutable);
+    case std::filesystem::file_type::symlink:
+      if (!is_immutable) return {};
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "it has the symbolic link {:?}, whose target stays writable", path.native());
+    default:
+      return {};
+  }
+}
+
+// A directory is immutable while its entries are visited, so none can be added or replaced.
+// Continues after the failure of an entry.
+Result<> SetTreeImmutable(const OwnedDescriptor& directory, const host::Path& path,
+                          bool is_immutable) {
+  if (is_immutable) TRY(SetImmutable(directory, path, true));
+  Result<> result;
+  std::error_code error;
+  for (std::filesystem::directory_iterator
+           entry(fmt::format("/proc/self/fd/{}", directory.Get()), error),
+       end;
+       !error && entry != end; entry.increment(error)) {
+    const std::filesystem::file_type type = entry->symlink_status(error).type();
+    if (error) break;
+    const Result<> outcome =
+        SetEntryImmutable(directory, path / entry->path().filename(), type, is_immutable);
+    if (result) result = outcome;
+  }
+  if (error)
+    result = MakeError(ErrorCode::kIo, "cannot list {:?}: {}", path.native(), error.message());
+  if (!is_immutable) TRY(SetImmutable(directory, path, false));
+  return result;
+}
+
+}  // namespace
 
 Result<> SetLocalDirectoryImmutable(const host::Path& mount_point, bool is_immutable) {
   // A clone of the parent's mount has none of the mounts on it.
-  const real_runtime::OwnedDescriptor parent(
+  const OwnedDescriptor parent(
       open_tree(AT_FDCWD, mount_point.parent_path().c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   if (!parent) return host::MakeSystemError("clone the mount of", mount_point.parent_path());
-  const real_runtime::OwnedDescriptor directory(
-      openat(parent.Get(), mount_point.filename().c_str(),
-             O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  if (int flags = 0; directory && ioctl(directory.Get(), FS_IOC_GETFLAGS, &flags) == 0) {
-    if (((flags & FS_IMMUTABLE_FL) != 0) == is_immutable) return {};
-    flags ^= FS_IMMUTABLE_FL;
-    if (ioctl(directory.Get(), FS_IOC_SETFLAGS, &flags) == 0) return {};
-  }
-  return host::MakeSystemError("change the immutable attribute of", mount_point);
+  const OwnedDescriptor directory = TRY(OpenEntry(parent, mount_point, O_DIRECTORY));
+  // In a directory that was not protected, only the administrator has set the attribute.
+  if (!is_immutable && !IsImmutable(directory)) return {};
+  return SetTreeImmutable(directory, mount_point, is_immutable);
 }
 
 Result<> ReleaseMountPoint(const host::Path& mount_point) {

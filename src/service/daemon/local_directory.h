@@ -6,8 +6,9 @@
 
 namespace wutong::daemon {
 
-// Sets or clears that attribute, whether or not a mount covers the canonical `mount_point`. Needs
-// root, and a file system that has the attribute.
+// Sets or clears that attribute of the directory, and of all directories and regular files below
+// it, whether or not a mount covers the canonical `mount_point`. Needs root, and a file system that
+// has the attribute.
 Result<> SetLocalDirectoryImmutable(const host::Path& mount_point, bool is_immutable);
 
 // Removes the dead mounts at `mount_point`, and makes its local directory writable again.
