@@ -7,7 +7,8 @@ import struct
 
 import pytest
 
-from posix_support import get_errno, requires_root
+from local_cluster import run_wutong
+from posix_support import get_errno, requires_root, run_command
 
 pytestmark = requires_root
 
@@ -56,3 +57,35 @@ def test_handle_of_removed_file_is_stale(directories):
 def test_handle_of_no_inode_is_stale(directories, node_id):
     handle = struct.pack(HANDLE_FORMAT, 12, 0x81, *divmod(node_id, 1 << 32), 0)
     assert get_errno(read_by_handle, directories[0], handle, os.fstat) == errno.ESTALE
+
+
+def evict_inodes(mount):
+    run_command("mount", "-i", "-o", "remount", mount)
+
+
+def test_handle_of_snapshot_mount_outlasts_eviction_but_not_the_mount(cluster):
+    farm, snapshots = cluster.mounts[0], cluster.directory / "snapshots"
+    snapshots.mkdir()
+    (farm / "shot/layer").mkdir(parents=True)
+    for name in ("monday", "tuesday"):
+        (farm / "shot/layer/frame").write_text(name)
+        run_wutong("snapshot", "create", farm, name)
+
+    def read_frame(handle):
+        return read_by_handle(snapshots, handle, lambda descriptor: os.read(descriptor, 100))
+
+    try:
+        run_wutong("snapshot", "mount", farm, snapshots)
+        layer_path = snapshots / "monday/shot/layer"
+        layer, frame = get_handle(layer_path), get_handle(layer_path / "frame")
+        evict_inodes(snapshots)
+        assert read_frame(frame) == b"monday"
+        assert read_by_handle(snapshots, layer, lambda descriptor: os.readlink(
+            f"/proc/self/fd/{descriptor}")) == str(layer_path)
+
+        run_command("umount", "--lazy", snapshots)
+        run_wutong("snapshot", "mount", farm, snapshots)
+        assert (snapshots / "tuesday/shot/layer/frame").read_text() == "tuesday"
+        assert get_errno(read_frame, frame) == errno.ESTALE
+    finally:
+        run_command("umount", "--lazy", snapshots)

@@ -155,3 +155,41 @@ def test_bad_requests_name_their_cause(cluster):
     assert "is not a number" in run_wutong("snapshot", "schedule", farm, "--daily", "",
                                            check=False).stderr
     assert "daily: 10\n" in run_wutong("snapshot", "schedule", farm, "--daily", "010").stdout
+
+
+def test_inode_numbers_are_distinct_as_doubles(cluster, snapshot_directory):
+    farm = cluster.mounts[0]
+    for index in range(20):
+        (farm / str(index)).touch()
+    os.link(farm / "0", farm / "link")
+    for name in ("first", "second", "third"):
+        run_wutong("snapshot", "create", farm, name)
+    run_wutong("snapshot", "mount", farm, snapshot_directory)
+    numbers = {path: path.stat().st_ino for path in snapshot_directory.rglob("*")}
+    assert max(numbers.values()) < 2**53 and len(set(numbers.values())) == 3 * 21
+    first = snapshot_directory / "first"
+    assert numbers[first / "0"] == numbers[first / "link"]
+    assert all(entry.inode() == numbers[Path(entry)] for entry in os.scandir(first))
+
+
+def test_time_of_root_changes_with_its_entries(cluster, snapshot_directory):
+    farm = cluster.mounts[0]
+    run_wutong("snapshot", "mount", farm, snapshot_directory)
+    for command in ("create", "delete"):
+        old_time = snapshot_directory.stat().st_mtime_ns
+        run_wutong("snapshot", command, farm, "first")
+        wait_until(lambda: snapshot_directory.stat().st_mtime_ns != old_time)
+
+
+def test_mount_refuses_other_users_if_the_node_does(create_cluster):
+    cluster = create_cluster(settings={"allows_other_users": False})
+    farm, directory = cluster.mounts[0], cluster.directory / "snapshots"
+    directory.mkdir()
+    (farm / "script").write_text("confidential")
+    run_wutong("snapshot", "create", farm, "first")
+    run_wutong("snapshot", "mount", farm, directory)
+    try:
+        assert (directory / "first/script").read_text() == "confidential"
+        assert "Permission denied" in run_as_user(NOBODY, "cat", directory / "first/script").stderr
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True, timeout=60)

@@ -118,19 +118,23 @@ Result<MountEntry> FindMount(const host::Path& path) {
   return FindEnclosingMount(stacks, resolved);
 }
 
-Result<host::Path> FindServingNode(const host::Path& path) {
-  const MountEntry mount = TRY(FindMount(path));
+Result<MountEntry> FindServingMount(const host::Path& path) {
+  MountEntry mount = TRY(FindMount(path));
   const MountTable mounts = TRY(ListMounts());
   if (mount.relative_path.empty() || std::ranges::all_of(mounts, [&](const auto& other) {
         return other.second.runtime_directory == mount.runtime_directory;
       })) {
-    return mount.runtime_directory;
+    return mount;
   }
   std::error_code error;
   const host::Path canonical_path = std::filesystem::weakly_canonical(path, error);
-  if (!error) return TRY(FindMount(canonical_path)).runtime_directory;
+  if (!error) return FindMount(canonical_path);
   return MakeError(ErrorCode::kIo, "cannot resolve {:?}: {}; name a mount point instead",
                    path.string(), error.message());
+}
+
+Result<host::Path> FindServingNode(const host::Path& path) {
+  return TRY(FindServingMount(path)).runtime_directory;
 }
 
 }  // namespace wutong::daemon

@@ -35,8 +35,10 @@ Result<host::Path> FindNodeMountPoint(const host::Path& runtime_directory);
 // Fails with kNotFound, or with kInvalidArgument if `path` leads through a Wutong mount to another
 // file system.
 Result<MountEntry> FindMount(const host::Path& path);
-// Returns the runtime directory of the node that serves `path`. If several nodes have mounts, a
-// symbolic link can lead from one to another, so a path below a mount point accesses that mount.
+// Finds a mount of the node that serves `path`. If several nodes have mounts, a symbolic link can
+// lead from one to another, so a path below a mount point accesses that mount.
+Result<MountEntry> FindServingMount(const host::Path& path);
+// Returns the runtime directory of that node.
 Result<host::Path> FindServingNode(const host::Path& path);
 
 }  // namespace wutong::daemon

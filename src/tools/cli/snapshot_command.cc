@@ -188,8 +188,10 @@ Result<> CheckSnapshotService(const host::Path& runtime_directory) {
 
 Result<> MountSnapshots(const SnapshotArguments& arguments) {
   const fs::SnapshotClient client = TRY(ConnectClient(arguments));
-  TRY(CheckSnapshotService(TRY(daemon::FindServingNode(arguments.mount_point))));
-  const real_runtime::OwnedDescriptor device = TRY(fuse::MountSnapshots(arguments.directory));
+  const daemon::MountEntry mount = TRY(daemon::FindServingMount(arguments.mount_point));
+  TRY(CheckSnapshotService(mount.runtime_directory));
+  const real_runtime::OwnedDescriptor device =
+      TRY(fuse::MountSnapshots(arguments.directory, mount.allows_other_users));
   if (!arguments.stays_in_foreground && ::daemon(/*nochdir=*/0, /*noclose=*/0) != 0) {
     return host::MakeSystemError("start a process for", arguments.directory);
   }

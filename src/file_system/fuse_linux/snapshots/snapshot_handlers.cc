@@ -4,16 +4,16 @@
 #include <linux/xattr.h>
 #include <sys/stat.h>
 
-#include "fs/space/serial_numbers.h"
 #include "fuse/handlers/replies.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fuse {
 namespace {
 
 constexpr uint64_t kTimeoutSeconds = 3600;
+constexpr uint64_t kRootTimeoutSeconds = 1;
 // The node encodes each reply in one turn of its event loop.
 constexpr uint32_t kMaxReadSize = 256 * kKiB;
-constexpr int kSerialBitCount = 53;
 
 template <typename T>
 std::string CopyBytes(const T& value) {
@@ -22,7 +22,7 @@ std::string CopyBytes(const T& value) {
 
 std::string NegotiateFeatures(const fuse_init_in& offer) {
   constexpr uint32_t kFlags = FUSE_ASYNC_READ | FUSE_PARALLEL_DIROPS | FUSE_POSIX_ACL |
-                              FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS;
+                              FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS | FUSE_EXPORT_SUPPORT;
   return CopyBytes(fuse_init_out{.major = FUSE_KERNEL_VERSION,
                                  .minor = FUSE_KERNEL_MINOR_VERSION,
                                  .max_readahead = UINT32_MAX,  // Keeps that of MountSnapshots.
@@ -52,11 +52,19 @@ std::string ListAttributeNames(const fs::SnapshotInode& inode, uint32_t caller_u
   return names + acl_names;
 }
 
+fuse_attr GetAttributes(const fs::SnapshotInode& inode) {
+  return ConvertAttributes({.status = inode.status, .serial_number = inode.serial_number});
+}
+
 }  // namespace
 
-SnapshotHandlers::SnapshotHandlers(fs::SnapshotClient client) : client_(std::move(client)) {
-  nodes_[FUSE_ROOT_ID].inode = {.serial_number = 1,
+SnapshotHandlers::SnapshotHandlers(EventLoop& loop, fs::SnapshotClient client)
+    : loop_(loop),
+      client_(std::move(client)),
+      generation_(static_cast<uint32_t>(loop.GenerateRandom())) {
+  nodes_[FUSE_ROOT_ID].inode = {.serial_number = FUSE_ROOT_ID,
                                 .status = {.mode = S_IFDIR | 0555, .link_count = 1}};
+  AdvanceRootTimes();
 }
 
 bool SnapshotHandlers::HandleNotification(const DeviceMessage& message) {
@@ -81,16 +89,22 @@ Task<Result<std::string>> SnapshotHandlers::HandleRequest(DeviceMessage message)
   ArgumentReader arguments = message.GetArguments();
   const uint32_t opcode = message.header.opcode;
   if (opcode == FUSE_INIT) co_return NegotiateFeatures(arguments.ReadStruct<fuse_init_in>());
+  const std::string name = opcode == FUSE_LOOKUP ? arguments.ReadName() : "";
+  if (name == "." || name == "..")
+    co_return co_await LookUpByHandle(message.header.nodeid, name == "..");
   const auto entry = nodes_.find(message.header.nodeid);
   // Without support for FUSE_INTERRUPT, which has no node, the kernel sends no other.
   if (entry == nodes_.end()) co_return MakePosixError(ENOSYS);
   const Node& node = entry->second;  // The kernel does not forget it during its request.
   switch (opcode) {
     case FUSE_LOOKUP:
-      co_return co_await LookUp(node, arguments.ReadName());
+      co_return co_await LookUp(node, name);
     case FUSE_GETATTR:
+      // The root has attributes without the node too, because umount(8) may need them.
+      if (IsRoot(node)) std::ignore = co_await RunWithTimeout(ListSnapshots(), 1s);
       co_return CopyBytes(
-          fuse_attr_out{.attr_valid = kTimeoutSeconds, .attr = GetAttributes(node)});
+          fuse_attr_out{.attr_valid = IsRoot(node) ? kRootTimeoutSeconds : kTimeoutSeconds,
+                        .attr = GetAttributes(node.inode)});
     case FUSE_READLINK:
       co_return node.inode.symlink_target;
     case FUSE_OPEN:
@@ -134,24 +148,41 @@ Task<Result<std::string>> SnapshotHandlers::LookUp(const Node& parent, std::stri
     if (!snapshots.contains(name)) co_return MakePosixError(ENOENT);
     request = {snapshots.at(name), fs::kRootInode};
   }
+  co_return co_await AddNode(std::move(request));
+}
+
+Task<Result<std::string>> SnapshotHandlers::LookUpByHandle(uint64_t id, bool is_parent) {
+  const std::optional<SnapshotNumbers::Inode> inode = numbers_.FindInode(id);
+  if (!inode) co_return MakePosixError(ESTALE);
+  if (!is_parent) co_return co_await AddNode({inode->snapshot, inode->number});
+  if (inode->number == fs::kRootInode) {
+    co_return CopyBytes(fuse_entry_out{.nodeid = FUSE_ROOT_ID,
+                                       .attr = GetAttributes(nodes_.at(FUSE_ROOT_ID).inode)});
+  }
+  co_return co_await AddNode({inode->snapshot, nodes_.at(id).inode.parent});
+}
+
+Task<Result<std::string>> SnapshotHandlers::AddNode(fs::SnapshotLookupRequest request) {
   std::optional<fs::SnapshotInode> inode = CO_TRY(co_await client_.Call(request));
   if (!inode) co_return MakePosixError(ENOENT);
-  const auto [id, is_new] = node_ids_.try_emplace({request.snapshot, inode->number}, last_id_ + 1);
-  if (is_new) nodes_[++last_id_] = {request.snapshot, *std::move(inode)};
-  Node& node = nodes_.at(id->second);
+  const uint64_t id = numbers_.AssignNumber({request.snapshot, inode->number});
+  inode->serial_number = id;
+  Node& node = nodes_.try_emplace(id, Node{request.snapshot, *std::move(inode)}).first->second;
   ++node.lookup_count;
   // A snapshot can be deleted, and its name used again, at any time.
-  co_return CopyBytes(fuse_entry_out{.nodeid = id->second,
-                                     .entry_valid = IsRoot(parent) ? 0 : kTimeoutSeconds,
-                                     .attr_valid = kTimeoutSeconds,
-                                     .attr = GetAttributes(node)});
+  co_return CopyBytes(
+      fuse_entry_out{.nodeid = id,
+                     .generation = generation_,
+                     .entry_valid = node.inode.number == fs::kRootInode ? 0 : kTimeoutSeconds,
+                     .attr_valid = kTimeoutSeconds,
+                     .attr = GetAttributes(node.inode)});
 }
 
 Task<Result<std::string>> SnapshotHandlers::OpenDirectory(const Node& directory) {
-  std::vector<fs::StoredEntry> entries{{".", GetAttributes(directory).ino, S_IFDIR},
-                                       {"..", 1, S_IFDIR}};
+  std::vector<fs::StoredEntry> entries{{".", directory.inode.serial_number, S_IFDIR},
+                                       {"..", FUSE_ROOT_ID, S_IFDIR}};
   const auto add_entry = [&](fs::SnapshotId snapshot, fs::StoredEntry entry) {
-    entry.inode = GetSerialNumber(snapshot, fs::GetDisplayNumber(entry.inode));
+    entry.inode = numbers_.AssignNumber({snapshot, entry.inode});
     entries.push_back(std::move(entry));
   };
   if (IsRoot(directory)) {
@@ -168,8 +199,8 @@ Task<Result<std::string>> SnapshotHandlers::OpenDirectory(const Node& directory)
       add_entry(directory.snapshot, std::move(entry));
     }
   }
-  listings_[++last_id_] = std::move(entries);
-  co_return CopyBytes(fuse_open_out{.fh = last_id_});
+  listings_[++last_handle_] = std::move(entries);
+  co_return CopyBytes(fuse_open_out{.fh = last_handle_});
 }
 
 std::string SnapshotHandlers::ReadDirectory(const fuse_read_in& arguments) const {
@@ -189,7 +220,9 @@ std::string SnapshotHandlers::ReadDirectory(const fuse_read_in& arguments) const
   return reply;
 }
 
-Task<Result<std::map<std::string, fs::SnapshotId>>> SnapshotHandlers::ListSnapshots() const {
+Task<Result<std::map<std::string, fs::SnapshotId>>> SnapshotHandlers::ListSnapshots() {
+  // A concurrent call can find a snapshot that is newer than `list`.
+  const std::map<std::string, fs::SnapshotId> earlier_snapshots = listed_snapshots_;
   const fs::SnapshotList list = CO_TRY(co_await client_.Call(fs::ListSnapshotsRequest{}));
   std::map<std::string, fs::SnapshotId> snapshots;
   for (const cluster::SnapshotRecord& record : list.table.records) {
@@ -197,20 +230,19 @@ Task<Result<std::map<std::string, fs::SnapshotId>>> SnapshotHandlers::ListSnapsh
     const bool is_damaged = std::ranges::count(list.damaged_ids, record.id) > 0;
     snapshots[record.name + (is_damaged ? "+damaged" : "")] = record.id;
   }
+  for (const auto& [name, id] : earlier_snapshots) {
+    const cluster::SnapshotRecord* record = list.table.FindById(id);
+    if (record == nullptr || record->phase > cluster::SnapshotPhase::kReady)
+      numbers_.EraseSnapshot(id);
+  }
+  if (std::exchange(listed_snapshots_, snapshots) != snapshots) AdvanceRootTimes();
   co_return snapshots;
 }
 
-uint64_t SnapshotHandlers::GetSerialNumber(fs::SnapshotId snapshot, uint64_t serial_number) {
-  const uint64_t prefix =
-      serial_prefixes_.try_emplace(snapshot, serial_prefixes_.size() + 1).first->second;
-  return (prefix << kSerialBitCount) | serial_number;
-}
-
-fuse_attr SnapshotHandlers::GetAttributes(const Node& node) {
-  return ConvertAttributes(
-      {.status = node.inode.status,
-       .serial_number = IsRoot(node) ? node.inode.serial_number
-                                     : GetSerialNumber(node.snapshot, node.inode.serial_number)});
+void SnapshotHandlers::AdvanceRootTimes() {
+  const Duration now = loop_.GetWallTime();
+  fs::InodeStatus& status = nodes_.at(FUSE_ROOT_ID).inode.status;
+  status.modify_time = status.change_time = {now / 1s, static_cast<uint32_t>(now % 1s / 1ns)};
 }
 
 void SnapshotHandlers::ForgetNode(uint64_t id, uint64_t count) {
@@ -218,9 +250,7 @@ void SnapshotHandlers::ForgetNode(uint64_t id, uint64_t count) {
   if (entry == nodes_.end() || id == FUSE_ROOT_ID) return;
   Node& node = entry->second;
   node.lookup_count -= std::min(count, node.lookup_count);
-  if (node.lookup_count > 0) return;
-  node_ids_.erase({node.snapshot, node.inode.number});
-  nodes_.erase(entry);
+  if (node.lookup_count == 0) nodes_.erase(entry);
 }
 
 }  // namespace wutong::fuse

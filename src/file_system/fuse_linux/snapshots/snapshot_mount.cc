@@ -50,13 +50,14 @@ Task<> AnswerRequest(SnapshotHandlers& handlers, int device, DeviceMessage messa
 
 }  // namespace
 
-Result<real_runtime::OwnedDescriptor> MountSnapshots(const std::filesystem::path& mount_point) {
+Result<real_runtime::OwnedDescriptor> MountSnapshots(const std::filesystem::path& mount_point,
+                                                     bool allows_other_users) {
   const std::filesystem::path path = ResolveMountPoint(mount_point);
   // An old set-user-ID program may have been replaced for a reason.
-  real_runtime::OwnedDescriptor device(
-      fuse_open_channel(mount_point.c_str(),
-                        "ro,nosuid,nodev,default_permissions,allow_other,fsname=wutong-snapshots,"
-                        "subtype=wutong-snapshots"));
+  std::string options =
+      "ro,nosuid,nodev,default_permissions,fsname=wutong-snapshots,subtype=wutong-snapshots";
+  if (allows_other_users) options += ",allow_other";
+  real_runtime::OwnedDescriptor device(fuse_open_channel(mount_point.c_str(), options.c_str()));
   if (!device) {
     return MakeError(ErrorCode::kIo, "cannot mount {:?}; libfuse wrote the cause to standard error",
                      mount_point.native());
@@ -70,7 +71,7 @@ Result<real_runtime::OwnedDescriptor> MountSnapshots(const std::filesystem::path
 
 Task<> ServeSnapshotMount(real_runtime::RealEventLoop& loop, int device,
                           fs::SnapshotClient client) {
-  SnapshotHandlers handlers(std::move(client));
+  SnapshotHandlers handlers(loop, std::move(client));
   real_runtime::DescriptorWatcher watcher(loop, device);
   Device reader(device);
   TaskScope requests(loop);

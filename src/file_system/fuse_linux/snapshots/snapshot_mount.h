@@ -14,7 +14,8 @@ namespace wutong::fuse {
 inline constexpr Duration kSnapshotRetryTimeout = 5s;
 
 // Returns the descriptor of the new connection.
-Result<real_runtime::OwnedDescriptor> MountSnapshots(const std::filesystem::path& mount_point);
+Result<real_runtime::OwnedDescriptor> MountSnapshots(const std::filesystem::path& mount_point,
+                                                     bool allows_other_users);
 
 // Returns when the mount has been unmounted.
 Task<> ServeSnapshotMount(real_runtime::RealEventLoop& loop, int device, fs::SnapshotClient client);
