@@ -170,12 +170,17 @@ def test_removal_of_lock_name_commits_writes_of_its_holder(cluster):
     assert contents == dict.fromkeys(calls, b"record")
 
 
-def test_removal_of_large_lock_file_by_peer_commits_writes_of_its_creator(cluster):
+@pytest.mark.parametrize("is_renamed, size", [(False, 8192), (True, 0)], ids=["large", "renamed"])
+def test_removal_of_lock_file_by_peer_commits_writes_of_every_process(cluster, is_renamed, size):
     local, peer = cluster.mounts[HOLDER_NODE] / "list", cluster.mounts[0] / "list"
     local.touch()
-    with RemoteInterpreter(local) as holder:
-        assert holder.evaluate_expression("open(path + '.lock', 'xb').write(bytes(8192))") == "8192"
-        assert holder.evaluate_expression("file.write(b'record')") == "6"
+    with RemoteInterpreter(local) as worker:
+        with local.with_suffix(".new" if is_renamed else ".lock").open(
+                "wb" if is_renamed else "xb") as lock:
+            lock.write(bytes(size))
+        if is_renamed:
+            local.with_suffix(".new").rename(local.with_suffix(".lock"))
+        assert worker.evaluate_expression("file.write(b'record')") == "6"
         peer.with_suffix(".lock").unlink()
         cluster.kill_nodes(HOLDER_NODE)
     assert peer.read_bytes() == b"record"
@@ -202,10 +207,8 @@ def test_release_commits_mapped_stores_and_writes_of_other_processes(cluster, lo
             assert holder.evaluate_expression(expression) == "None"
         store = "(mapping := mmap.mmap(file.fileno(), 0)).write(b'new')"
         assert holder.evaluate_expression(store) == "3"
-        # The rename of a regular file commits only the files of its creator and renamer.
-        writer = holder if "os.rename" in unlock and "mkdir" not in lock else server
         write = f"os.write(os.open('{mount}/written', os.O_WRONLY), b'new')"
-        assert writer.evaluate_expression(write) == "3"
+        assert server.evaluate_expression(write) == "3"
         assert holder.evaluate_expression(unlock) == "None"
         cluster.kill_nodes(HOLDER_NODE)
     contents = {name: (cluster.mounts[0] / name).read_bytes() for name in ("mapped", "written")}

@@ -52,11 +52,10 @@ class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
     const Request request(parts_.kernel, {}, fs::kRootInode, call, GetTime());
     parts_.names.RecordExclusiveName(request, fs::kRootInode, name, /*inode=*/2);
   }
-  void RemoveName(const std::string& name, bool may_publish) {
-    RunTask(kMountedNode, parts_.names.CommitBeforeRemoval({.directory = fs::kRootInode,
-                                                            .names = {name},
-                                                            .thread_id = kRemoverId,
-                                                            .may_publish = may_publish}));
+  void RemoveName(const std::string& name) {
+    RunTask(kMountedNode,
+            parts_.names.CommitBeforeRemoval(
+                {.directory = fs::kRootInode, .names = {name}, .thread_id = kRemoverId}));
   }
   std::vector<fs::InodeNumber> ListUncommittedFiles() {
     return GetFileSystem(kMountedNode).ListChangedFiles(TimePoint());
@@ -101,14 +100,12 @@ TEST_F(GuardedWritesTest, ListsStalledCommitOnlyFromReleaseUntilItsEnd) {
   EXPECT_TRUE(WaitUntil([&] { return GetWrites().ListReleasedFiles().empty(); }));
 }
 
-TEST_F(GuardedWritesTest, PublishCommitsOnlyFilesOfCreatorAndRenamer) {
+TEST_F(GuardedWritesTest, RemovalCommitsFilesOfEveryProcess) {
   CreateName("temporary");
   WriteOpenFile("creator", kCreatorId);
   WriteOpenFile("renamer", kRemoverId);
-  const fs::InodeNumber other_inode = WriteOpenFile("other");
-  RemoveName("temporary", /*may_publish=*/true);
-  EXPECT_EQ(ListUncommittedFiles(), std::vector{other_inode});
-  RemoveName("temporary", /*may_publish=*/false);
+  WriteOpenFile("other");
+  RemoveName("temporary");
   EXPECT_TRUE(ListUncommittedFiles().empty());
 }
 
@@ -117,7 +114,7 @@ TEST_F(GuardedWritesTest, RemovalWaitsForOtherProcessWhileNodeIsCutOff) {
   WriteOpenFile("other");
   SetIsolated(kMountedNode, true);
   GetMachine(kMountedNode).GetScope().Spawn(EndIsolationAfter(2s));
-  RemoveName("lock", /*may_publish=*/false);
+  RemoveName("lock");
   EXPECT_TRUE(ListUncommittedFiles().empty());
 }
 
@@ -125,12 +122,10 @@ TEST_F(GuardedWritesTest, EvictedNameStillCommitsWrites) {
   CreateName("lock");
   for (int index = 0; index < 40'000; ++index) CreateName(std::to_string(index));
   WriteOpenFile("creator", kCreatorId);
-  const fs::InodeNumber other_inode = WriteOpenFile("other");
-  RemoveName("unknown", /*may_publish=*/false);
+  WriteOpenFile("other");
+  RemoveName("unknown");
   EXPECT_EQ(ListUncommittedFiles().size(), 2);
-  RemoveName("lock", /*may_publish=*/true);
-  EXPECT_EQ(ListUncommittedFiles(), std::vector{other_inode});
-  RemoveName("lock", /*may_publish=*/false);
+  RemoveName("lock");
   EXPECT_TRUE(ListUncommittedFiles().empty());
 }
 

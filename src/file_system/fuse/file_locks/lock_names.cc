@@ -12,7 +12,6 @@ constexpr size_t kMaxRecentNameCount = 16384;
 // 2 MiB. After a million evicted names, 2% of other removals commit files needlessly.
 constexpr size_t kFilterBitCount = size_t{1} << 24;
 constexpr size_t kBitsPerName = 4;
-constexpr uint64_t kMaxLockFileSize = 4 * kKiB;
 
 std::array<size_t, kBitsPerName> ComputeBitIndexes(fs::InodeNumber directory,
                                                    const std::string& name, ThreadId process_id) {
@@ -34,7 +33,8 @@ void LockNames::RecordExclusiveName(const Request& request, fs::InodeNumber dire
   InsertCreation({directory, name},
                  {.inode = inode,
                   .time = request.start_time,
-                  .process_id = context_.processes.FindProcessId(request.call->thread_id)});
+                  .process_id = context_.processes.FindProcessId(request.call->thread_id),
+                  .is_exclusive = true});
 }
 
 void LockNames::RecordRenamedName(const Request& request, fs::InodeNumber directory,
@@ -43,9 +43,8 @@ void LockNames::RecordRenamedName(const Request& request, fs::InodeNumber direct
   if (!creation) {
     creation = {.time = request.start_time,
                 .process_id = context_.processes.FindProcessId(request.call->thread_id)};
-  } else if (creation->inode != 0) {
-    creation->inode = inode;
   }
+  creation->inode = inode;
   InsertCreation({directory, name}, *creation);
 }
 
@@ -63,15 +62,7 @@ Task<> LockNames::CommitBeforeRemoval(Removal removal) {
     }
   }
   if (holder_ids.empty()) co_return;
-  const ThreadId remover_id = context_.processes.FindProcessId(removal.thread_id);
-  const bool is_remover_creator = !holder_ids.insert(remover_id).second;
-  const auto list_holder_files = [&] {
-    std::set<fs::InodeNumber> inodes;
-    for (const ThreadId id : holder_ids) inodes.merge(guarded_writes_.ListChangedFiles(time, id));
-    return inodes;
-  };
-  std::set<fs::InodeNumber> inodes =
-      removal.may_publish ? list_holder_files() : guarded_writes_.ListChangedFiles(time);
+  std::set<fs::InodeNumber> inodes = guarded_writes_.ListChangedFiles(time);
   inodes.erase(removal.omitted_inode);
   if (inodes.empty()) co_return;
 
@@ -84,26 +75,25 @@ Task<> LockNames::CommitBeforeRemoval(Removal removal) {
   commits = co_await guarded_writes_.WaitForLeaseRenewal(std::move(commits));
   if (commits.empty()) co_return;
   // The remover can be a command such as rm(1), whose parent is the holder.
-  if (!is_remover_creator) {
+  const ThreadId remover_id = context_.processes.FindProcessId(removal.thread_id);
+  if (holder_ids.insert(remover_id).second) {
     const std::vector<ThreadId> ancestor_ids =
         co_await context_.processes.ListAncestors(remover_id);
     if (ancestor_ids.size() > 1) holder_ids.insert(ancestor_ids[1]);
   }
-  const std::set<fs::InodeNumber> holder_inodes = list_holder_files();
+  std::set<fs::InodeNumber> holder_inodes;
+  for (const ThreadId id : holder_ids)
+    holder_inodes.merge(guarded_writes_.ListChangedFiles(time, id));
   std::erase_if(commits, [&](const auto& commit) { return !holder_inodes.contains(commit.first); });
   co_await guarded_writes_.WaitForCommits(std::move(commits));
 }
 
 Task<> LockNames::CommitBeforeRemovalByPeer(fs::InodeNumber inode) {
-  // A large file is rarely a lock, so its writers do not wait for unrelated processes.
-  const InodePointer record = context_.policy.inodes.FindRecord(FuseNodeId{inode});
-  const bool is_large = record && record->GetAttributes().status.size > kMaxLockFileSize;
   std::set<fs::InodeNumber> inodes;
   for (const Creation& creation :
        std::ranges::subrange(creations_by_inode_.lower_bound({inode}),
                              creations_by_inode_.lower_bound({inode + 1}))) {
-    inodes.merge(is_large ? guarded_writes_.ListChangedFiles(creation.time, creation.process_id)
-                          : guarded_writes_.ListChangedFiles(creation.time));
+    inodes.merge(guarded_writes_.ListChangedFiles(creation.time));
   }
   inodes.erase(inode);
   std::ignore = co_await guarded_writes_.CommitFiles(std::move(inodes));
@@ -141,7 +131,7 @@ std::vector<LockNames::Creation> LockNames::FindCreations(const Key& key) const 
     if (const auto found = names->find(key); found != names->end()) creations = {found->second};
   }
   // A rename can have refreshed an evicted name.
-  const bool is_exclusive = !creations.empty() && creations.front().inode != 0;
+  const bool is_exclusive = !creations.empty() && creations.front().is_exclusive;
   if (is_exclusive || !MayBeEvicted(key, ThreadId::kInvisible)) return creations;
   creations.emplace_back();
   for (const ThreadId process_id : writers_.ListProcesses()) {

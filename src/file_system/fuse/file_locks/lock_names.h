@@ -16,8 +16,6 @@ class LockNames {
     ThreadId thread_id = ThreadId::kInvisible;
     fs::InodeNumber omitted_inode = 0;  // The request itself flushes or removes this file.
     std::vector<fs::InodeNumber> kernel_locked_inodes;  // Its caller has their locks.
-    // It renames a regular file, so it waits only for the name's creator and for its own process.
-    bool may_publish = false;
   };
 
   LockNames(HandlerContext& context, const FileWriters& writers, GuardedWrites& guarded_writes)
@@ -30,7 +28,7 @@ class LockNames {
                          fs::InodeNumber inode);
   void RecordRemovedName(fs::InodeNumber directory, const std::string& name);
 
-  // If this node has created one of the names so, commits the writes since then.
+  // If this node has created one of the names so, commits every process's writes since then.
   Task<> CommitBeforeRemoval(Removal removal);
   // Implements KernelCache::PrepareRemovalByPeer.
   Task<> CommitBeforeRemovalByPeer(fs::InodeNumber inode);
@@ -41,10 +39,10 @@ class LockNames {
  private:
   using Key = std::pair<fs::InodeNumber, std::string>;  // The directory and the name.
   struct Creation {
-    // 0 for a name that a rename has added, so that a peer replaces a frame without a delay.
-    fs::InodeNumber inode = 0;
+    fs::InodeNumber inode = 0;  // 0 if unknown.
     TimePoint time = TimePoint::min();
     ThreadId process_id = ThreadId::kInvisible;
+    bool is_exclusive = false;  // Otherwise the name may have existed before `time`.
     friend auto operator<=>(const Creation&, const Creation&) = default;
   };
 

@@ -125,14 +125,10 @@ Task<> CommitBeforeRemoval(HandlerContext& context, const Request& request, Lock
     }
   }
   const InodePointer record = nodes.empty() ? nullptr : policy.inodes.FindRecord(nodes.front());
-  if (record) {
-    const fs::InodeStatus& status = record->GetAttributes().status;
-    const bool is_unlink = request.header.opcode == FUSE_UNLINK;
-    removal.may_publish = !is_unlink && S_ISREG(status.mode);
-    // The unlink of one of several links neither flushes nor removes the file.
-    if (!is_unlink || status.link_count <= 1) {
-      removal.omitted_inode = policy.nodes.ResolveNode(nodes.front());
-    }
+  // The unlink of one of several links neither flushes nor removes the file.
+  if (record &&
+      (request.header.opcode != FUSE_UNLINK || record->GetAttributes().status.link_count <= 1)) {
+    removal.omitted_inode = policy.nodes.ResolveNode(nodes.front());
   }
   return lock_names.CommitBeforeRemoval(std::move(removal));
 }
