@@ -358,6 +358,8 @@ class FileSystem {
   virtual ChangeVersions GetChangeVersions(InodeNumber inode) const = 0;
   // Whether a lock on `inode` is held or requested on this node.
   virtual bool HasFileLocks(InodeNumber inode) const = 0;
+  // The locks that programs had on `inode` at a restart of the node. Empty once it has joined.
+  virtual std::vector<file_lock::FileLock> ListRestoredLocks(InodeNumber inode) const = 0;
   // Whether `owner` holds a lock through `handle` that no other node can share.
   virtual bool HasExclusiveFileLock(InodeNumber inode, HandleId handle, uint64_t owner) const = 0;
   // Whether this node holds a shared lock on `inode` whose range `excludes_other_nodes`.

@@ -44,9 +44,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Incarnation GetAwaitedIncarnation() const override { return runner_.GetAwaitedIncarnation(); }
   void SetKernelCache(KernelCache* cache) override { runner_.SetKernelCache(cache); }
 
-  Task<Result<>> Synchronize() override {
-    return runner_.Run<void>([](Session& session) -> Task<Result<>> {
-      Result<> result = co_await session.write_back.FlushAll(FlushKind::kRequested);
+  Task<Result<>> Synchronize(bool is_final) override {
+    const FlushKind kind = is_final ? FlushKind::kRequested : FlushKind::kCollective;
+    return runner_.Run<void>([kind](Session& session) -> Task<Result<>> {
+      Result<> result = co_await session.write_back.FlushAll(kind);
       co_await session.log.Checkpoint();
       co_return result;
     });
@@ -218,6 +219,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           if (changes.uid) refreshes = co_await ListOwnerRefreshes(session, inode);
           if (changes.size && !changes.is_through_handle) {
             CO_TRY(co_await CheckProgramIsNotRunning(session, inode));
+          } else if (changes.size) {
+            CO_TRY(co_await CheckResumedWriter(session, inode));
           }
           co_return co_await UpdateAttributes(session, inode, changes, pending);
         });
@@ -326,7 +329,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const Result<uint64_t> offset = co_await RunOnHandle<uint64_t>(
         request.handle,
         [&](Session& session, Handle& handle) {
-          return WriteFile(session, *handle.file, request, call, buffered_offset);
+          Task<Result<uint64_t>> write =
+              WriteFile(session, *handle.file, request, call, buffered_offset);
+          // The refusal of a write-back, or of a repeated call, would drop accepted data.
+          if (request.writeback_check || buffered_offset) return write;
+          return WriteUnlessProgramRuns(session, handle.file->inode, std::move(write));
         },
         call);
     if (!offset && request.writeback_check) {
@@ -352,6 +359,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return MakePosixError(EBADF);
     const auto update_inode = [&](Session& session, auto& pending) -> Task<Result<>> {
+      CO_TRY(co_await CheckResumedWriter(session, handle->file->inode));
       CO_TRY(handle->CheckUsable());
       co_return co_await AllocateFileRange(session, *handle->file, mode, offset, size,
                                            clears_set_id_bits, pending);
@@ -495,6 +503,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const Session* session = runner_.GetSession();
     return (session != nullptr && session->file_locks.IsInUse(inode)) ||
            !runner_.FindSavedLocks(inode).empty();
+  }
+
+  std::vector<file_lock::FileLock> ListRestoredLocks(InodeNumber inode) const override {
+    std::vector<file_lock::FileLock> locks;
+    for (const file_lock::SavedLocks::Lock& lock : runner_.FindSavedLocks(inode)) {
+      if (lock.range.first > file_lock::LockedRange::kLastOffset) continue;
+      locks.emplace_back(lock.range, lock.owner, lock.handle, lock.pid);
+    }
+    return locks;
   }
 
   bool HasSharedMemoryLock(InodeNumber inode) const override {

@@ -59,9 +59,10 @@ class NodeFileSystem : public FileSystem {
   // Call after the incarnation's scope is closed, and before its components are destroyed.
   virtual void Detach() = 0;
   virtual Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) = 0;
-  // Makes all buffered data durable and writes the log home; for an orderly stop.
-  // Fails if the changes of an open file have been dropped.
-  virtual Task<Result<>> Synchronize() = 0;
+  // Makes all buffered data durable and writes the log home. Fails if the changes of an open file
+  // have been dropped. Unless `is_final`, the next flush of each file still checks the redundancy
+  // of its earlier writes. `is_final` requires that no program can use an open file again.
+  virtual Task<Result<>> Synchronize(bool is_final = false) = 0;
   // Keeps the times of shared directories from decreasing when this node leaves. Call it after the
   // last file system call and before Synchronize. Waits for 1 s at most.
   virtual Task<> SettleDirectoryTimes() = 0;

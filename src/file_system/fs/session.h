@@ -83,6 +83,7 @@ struct Session {
   ExpiringSemaphore listing_calls{loop, kMaxConcurrentListingCount};
 
   std::unordered_map<InodeNumber, lock::LockPin> open_pins;  // kOpen on each open file.
+  std::set<InodeNumber> resumed_writer_inodes;               // See CheckResumedWriter.
   Semaphore rename_mutex;
   Semaphore snapshot_request_mutex;               // See RequestSnapshotChange.
   std::optional<DeletionRecord> deletion_record;  // See LoadDeletionRecord.

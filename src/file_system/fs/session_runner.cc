@@ -21,6 +21,15 @@ Task<> FlushAllFiles(Session& session) {
   std::ignore = co_await session.write_back.FlushAll(FlushKind::kInternal);
 }
 
+// Whether the expiry of the reservation would lose a lock. That of a writer is only taken again.
+bool HasRequestedLocks(const std::vector<file_lock::SavedLocks>& files) {
+  return std::ranges::any_of(files, [](const file_lock::SavedLocks& file) {
+    return std::ranges::any_of(file.locks, [](const file_lock::SavedLocks::Lock& lock) {
+      return lock.range.first != file_lock::kWriterLockOffset;
+    });
+  });
+}
+
 }  // namespace
 
 void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& blocks,
@@ -116,7 +125,7 @@ std::span<const file_lock::SavedLocks::Lock> SessionRunner::FindSavedLocks(
 
 // A peer may have taken a file lock after the reservation's expiry. The fence fails its holders.
 Task<> SessionRunner::ReclaimSavedFiles(Incarnation incarnation) {
-  const bool has_file_locks = !file_locks_->SaveLocks().empty();
+  const bool has_file_locks = HasRequestedLocks(file_locks_->SaveLocks());
   if (co_await ReclaimFiles(*session_, incarnation) || !has_file_locks) co_return;
   Log(LogLevel::kError, "the restart has taken too long, so this node's file locks are lost");
   co_await session_->membership.Leave(/*waits_for_replicas=*/false);
@@ -130,7 +139,9 @@ Task<> SessionRunner::StartSession() {
     // From here on, a fence finds these locks.
     file_locks_->RestoreLocks(saved->locks);
     lock_reclaim.emplace(ReclaimSavedFiles(saved->incarnation));
-    if (saved->locks.empty()) membership.GetScope().Spawn(*std::exchange(lock_reclaim, {}));
+    if (!HasRequestedLocks(saved->locks)) {
+      membership.GetScope().Spawn(*std::exchange(lock_reclaim, {}));
+    }
   } else {
     membership.GetScope().Spawn(EndAbandonedReservation(membership));
   }

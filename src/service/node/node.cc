@@ -96,17 +96,17 @@ void Node::RecordFailure(Error error) {
   state_changed_.NotifyAll();
 }
 
-Task<Result<>> Node::Synchronize() {
+Task<Result<>> Node::Synchronize(bool is_final) {
   // Before the root directory has answered, nothing can have been written.
   if (!is_ready_) co_return {};
-  co_return co_await file_system_->Synchronize();
+  co_return co_await file_system_->Synchronize(is_final);
 }
 
 Task<Result<>> Node::SynchronizeClosingFiles() {
   const int64_t& drop_count =
       (co_await GetCurrentLoop()).GetMetrics().GetValue("fs_write_drops_total");
   const int64_t initial_drop_count = drop_count;
-  Result<> result = co_await Synchronize();
+  Result<> result = co_await Synchronize(/*is_final=*/true);
   // After a fence, Synchronize omits the files that are still being revalidated.
   while (result && drop_count == initial_drop_count && file_system_->HasUnflushedFiles())
     co_await Sleep(10ms);

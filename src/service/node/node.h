@@ -85,8 +85,8 @@ class Node {
   void RecordFailure(Error error);
   // Whether the node has joined and its file system has read the root directory. Stays true.
   bool IsReady() const { return is_ready_; }
-  // Makes all buffered data durable. Stalls through faults.
-  Task<Result<>> Synchronize();
+  // Makes all buffered data durable. Stalls through faults. See NodeFileSystem::Synchronize.
+  Task<Result<>> Synchronize(bool is_final = false);
   // For a disconnected mount: also waits for its closes, and fails if one of them drops writes.
   Task<Result<>> SynchronizeClosingFiles();
   // Makes all data durable and leaves the cluster permanently, so that no peer waits for a lease to

@@ -230,6 +230,8 @@ enum class FlushCall : uint8_t {
   kUnlock,
   kCloseAfterSyncAll,
   kCloseAfterRestart,
+  kCloseAfterUpgrade,      // From release 0.3.0, which saves no unflushed block.
+  kCloseAfterSynchronize,  // As for `wutong fsck`, or for a restart that is refused.
 };
 
 class LostReplicaTest : public DurabilityPointTest,
@@ -266,6 +268,14 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
   } else if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterRestart) {
     StartWithSavedFiles(farm_, kWriter, StopForRestart(farm_, kWriter));
     ASSERT_TRUE(farm_.WaitUntilHealthy());
+  } else if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterUpgrade) {
+    ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetNode(kWriter)->Synchronize(/*is_final=*/true)));
+    fs::SavedFiles saved = Decode<fs::SavedFiles>(StopForRestart(farm_, kWriter)).value();
+    saved.lists_all_unflushed_blocks = false;
+    StartWithSavedFiles(farm_, kWriter, Encode(saved));
+    ASSERT_TRUE(farm_.WaitUntilHealthy());
+  } else if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterSynchronize) {
+    ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetNode(kWriter)->Synchronize()));
   }
   KillReplica(GetBlockNumber(path));
   ASSERT_EQ(CountCopies(GetBlockNumber(path)), 1);
@@ -274,6 +284,8 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
     case FlushCall::kClose:
     case FlushCall::kCloseAfterSyncAll:
     case FlushCall::kCloseAfterRestart:
+    case FlushCall::kCloseAfterUpgrade:
+    case FlushCall::kCloseAfterSynchronize:
       farm_.Call(kWriter, &PathClient::Close, handle);
       break;
     case FlushCall::kPeerSync:
@@ -318,8 +330,9 @@ INSTANTIATE_TEST_SUITE_P(
                                      FlushCall::kSynchronousWrite, FlushCall::kPeerSync,
                                      FlushCall::kSync, FlushCall::kSyncAll, FlushCall::kLink,
                                      FlushCall::kExchange, FlushCall::kUnlock,
-                                     FlushCall::kCloseAfterSyncAll,
-                                     FlushCall::kCloseAfterRestart)));
+                                     FlushCall::kCloseAfterSyncAll, FlushCall::kCloseAfterRestart,
+                                     FlushCall::kCloseAfterUpgrade,
+                                     FlushCall::kCloseAfterSynchronize)));
 
 }  // namespace
 }  // namespace wutong::sim

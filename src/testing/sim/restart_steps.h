@@ -8,6 +8,7 @@
 namespace wutong::sim {
 
 inline Task<> SaveFilesAndLeave(node::Node& node, Buffer& saved) {
+  std::ignore = co_await node.Synchronize();  // As daemon::Restarter does.
   while (node.GetFileSystem().AdvanceHandover()) co_await Sleep(1ms);
   saved = Encode(node.GetFileSystem().SaveFiles());
   co_await node.Leave(/*waits_for_replicas=*/false);

@@ -73,9 +73,46 @@ Task<Result<>> UpdateEntryBlock(Session& session, OpenFile& file) {
   co_return {};
 }
 
+// Reads the file's whole map, so it does nothing while every group is redundant.
+Task<Result<>> ResolveUnknownBlocks(Session& session, OpenFile& file, CachedInode* pinned) {
+  constexpr Epoch kEpoch = 0;
+  if (ListGroupsWithoutRedundancy(session.membership.GetMap(), kEpoch).empty()) co_return {};
+  LockedInode locked;
+  if (pinned == nullptr) locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
+  CachedInode& cached = pinned != nullptr ? *pinned : *locked.cached;
+  const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+  UnflushedBlocks& unflushed = file.unflushed_blocks;
+  for (uint32_t next_page = 0; unflushed.GetState().has_unknown_blocks;) {
+    FileMap map(session, cached);
+    const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(next_page));
+    if (!page) break;
+    next_page = *page + 1;
+    const ByteRange offsets{*page * kPageSpan, next_page * kPageSpan};
+    CO_TRY(co_await map.LoadPages(offsets.begin, offsets.end));
+    const cluster::ClusterMap& cluster_map = session.membership.GetMap();
+    const BlockNumber number = *page == 0 ? file.inode : cached.inode.GetPageNumber(*page);
+    unflushed.Add(cluster_map, {number, number, kEpoch, offsets, 0, BlockKind::kMapPage});
+    for (const auto& [block, size] : GetBlockSizes(map.GetExtents(offsets.begin, offsets.end))) {
+      unflushed.Add(cluster_map, {block, block, kEpoch, offsets, size});
+    }
+    unflushed.AddDataRange(offsets);
+  }
+  unflushed.RecordInodeWrite(cached.inode_version, cached.inode_version);
+  unflushed.ClearUnknownBlocks();
+  if (const Inode& inode = cached.inode; !file.unflushed_name && inode.parent != 0) {
+    file.unflushed_name = std::make_unique<UnflushedName>(
+        UnflushedName{inode.parent, inode.name, inode.parent, kEpoch});
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<>> RestoreMovedData(Session& session, OpenFile& file, CachedInode* pinned) {
+  if (file.unflushed_blocks.GetState().has_unknown_blocks) {
+    const Result<> result = co_await ResolveUnknownBlocks(session, file, pinned);
+    if (!result && result.error().posix_errno != ESTALE) co_return result;
+  }
   const std::optional<Epoch> epoch = file.unflushed_blocks.FindEarliestEpoch();
   if (!epoch || *epoch == session.membership.GetMap().epoch) co_return {};
   if (const std::shared_ptr<CachedInode> cached = session.inodes.Find(file.inode);

@@ -14,7 +14,7 @@ Task<Result<>> RestoreNameRedundancy(Session& session, OpenFile& file);
 
 // A peer's commit can move this node's unflushed bytes into its own blocks. So if a peer has
 // written the inode, this rewrites the windows of those bytes that use any group which has lost
-// redundancy.
+// redundancy. It first replaces UnflushedBlocks::AddUnknownBlocks with the file's blocks and name.
 Task<Result<>> RestoreMovedData(Session& session, OpenFile& file, CachedInode* pinned);
 
 }  // namespace wutong::fs

@@ -45,6 +45,11 @@ Task<Result<bool>> MayBeProgram(Session& session, InodeNumber inode) {
   co_return MayBeProgram(locked.GetInode());
 }
 
+Task<Result<uint64_t>> WriteAfterCheck(Task<Result<>> check, Task<Result<uint64_t>> write) {
+  CO_TRY(co_await check);
+  co_return co_await write;
+}
+
 }  // namespace
 
 // Each side locks before it checks, so that two concurrent opens cannot both succeed.
@@ -68,18 +73,31 @@ Task<> RegisterWritersBeforeRelease(Session& session, const CachedInode& cached,
                                     const lock::LockRelease& release) {
   const lock::LockRights required_right = MayBeProgram(cached.inode) ? lock::kWrite : lock::kRead;
   if ((release.dropped & required_right) == 0) co_return;
-  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
-  if (!file) co_return;
+  if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
+    co_await RegisterWriters(session, std::vector(1, file));
+  }
+}
+
+Task<> RegisterWriters(Session& session, std::vector<std::shared_ptr<OpenFile>> files) {
   std::vector<std::shared_ptr<Event>> completions;
-  for (const auto& [handle_id, handle] : file->writable_handles) {
-    if (!file->program_handles.insert(handle_id).second) continue;
-    session.membership.GetScope().Spawn(LockWriter(
-        session, file->inode, handle_id, completions.emplace_back(std::make_shared<Event>())));
+  for (const std::shared_ptr<OpenFile>& file : files) {
+    if (!completions.empty()) co_await YieldIfOverdue();
+    for (const auto& [handle_id, handle] : file->writable_handles) {
+      if (!file->program_handles.insert(handle_id).second) continue;
+      session.membership.GetScope().Spawn(LockWriter(
+          session, file->inode, handle_id, completions.emplace_back(std::make_shared<Event>())));
+    }
   }
   const TimePoint deadline = session.loop.ComputeDeadline(kRegistrationTimeout);
   for (const std::shared_ptr<Event>& completion : completions) {
     co_await RunWithTimeout(completion->Wait(), deadline - session.loop.GetTime());
   }
+}
+
+bool HasUnregisteredWriter(const OpenFile& file) {
+  return std::ranges::any_of(file.writable_handles, [&file](const auto& entry) {
+    return !file.program_handles.contains(entry.first);
+  });
 }
 
 void UnregisterRemovedHandle(Session* session, OpenFile& file, HandleId handle_id) {
@@ -89,11 +107,30 @@ void UnregisterRemovedHandle(Session* session, OpenFile& file, HandleId handle_i
       [handle_id](const file_lock::FileLock& lock) { return lock.handle == handle_id; }));
 }
 
-void RestoreProgramLocks(Session& session, const OpenFile& file) {
+void RestoreProgramLocks(Session& session, OpenFile& file) {
+  if (file.writable_handle_count > 0) session.resumed_writer_inodes.insert(file.inode);
+  for (const auto& [handle_id, handle] : file.writable_handles) {
+    file.program_handles.insert(handle_id);
+  }
   for (const HandleId handle_id : file.program_handles) {
     const bool is_writable = session.open_files.FindHandle(handle_id)->is_writable;
     session.membership.GetScope().Spawn(LockProgram(session, file.inode, handle_id, is_writable));
   }
+}
+
+// The query follows the requests of RestoreProgramLocks, so no program starts after it.
+Task<Result<>> CheckResumedWriter(Session& session, InodeNumber inode) {
+  if (!session.resumed_writer_inodes.contains(inode)) co_return {};
+  const Result<> result = co_await CheckProgramIsNotRunning(session, inode);
+  if (result) session.resumed_writer_inodes.erase(inode);
+  // The change itself reports any other error.
+  co_return !result && result.error().posix_errno == ETXTBSY ? result : Result<>();
+}
+
+Task<Result<uint64_t>> WriteUnlessProgramRuns(Session& session, InodeNumber inode,
+                                              Task<Result<uint64_t>> write) {
+  if (!session.resumed_writer_inodes.contains(inode)) return write;
+  return WriteAfterCheck(CheckResumedWriter(session, inode), std::move(write));
 }
 
 Task<Result<>> CheckProgramIsNotRunning(Session& session, InodeNumber inode) {

@@ -18,8 +18,18 @@ Task<> RegisterWritersBeforeRelease(Session& session, const CachedInode& cached,
                                     const lock::LockRelease& release);
 // Ends the lock that the call above has taken during the close of `handle_id`, if any.
 void UnregisterRemovedHandle(Session* session, OpenFile& file, HandleId handle_id);
-// Takes the locks of `file.program_handles` in a new session.
-void RestoreProgramLocks(Session& session, const OpenFile& file);
+// Takes the lock of each writable handle of `files` that has none. Waits for a bounded time.
+Task<> RegisterWriters(Session& session, std::vector<std::shared_ptr<OpenFile>> files);
+bool HasUnregisteredWriter(const OpenFile& file);
+// Takes the locks of `file.program_handles` and of all writable handles in a new session. That has
+// no lock on the inode, so no release would tell it that a peer can start the file.
+void RestoreProgramLocks(Session& session, OpenFile& file);
+// Call before a change through a handle. Fails with ETXTBSY while a peer runs a program that it has
+// started when this node was fenced, and so could not announce its writable handles.
+Task<Result<>> CheckResumedWriter(Session& session, InodeNumber inode);
+// Returns a task that runs `write` after that check.
+Task<Result<uint64_t>> WriteUnlessProgramRuns(Session& session, InodeNumber inode,
+                                              Task<Result<uint64_t>> write);
 // Fails with ETXTBSY if `inode` is or has been executable, and any node runs it.
 Task<Result<>> CheckProgramIsNotRunning(Session& session, InodeNumber inode);
 

@@ -39,10 +39,13 @@ class UnflushedBlocks {
  public:
   // A restart passes this to the next process.
   struct State {
+    static constexpr size_t kBaseFieldCount = 4;
+
     std::vector<WrittenBlocks> entries;
     std::vector<ByteRange> data_ranges;
     Version last_inode_version = 0;  // Of this node's last write; 0 before the first.
     bool has_peer_write = false;     // Before `last_inode_version`.
+    bool has_unknown_blocks = false;
   };
 
   const State& GetState() const { return state_; }
@@ -52,6 +55,13 @@ class UnflushedBlocks {
   void AddInode(const cluster::ClusterMap& map, BlockNumber inode) {
     Add(map, {inode, inode, map.epoch, {0, 1}, 0, BlockKind::kInode});
   }
+  // Any block of the file, and its name, may be unflushed since any epoch. See RestoreMovedData.
+  void AddUnknownBlocks(BlockNumber inode) {
+    state_.entries.push_back({inode, inode, /*epoch=*/0, {0, 1}, 0, BlockKind::kInode});
+    state_.has_unknown_blocks = true;
+  }
+  // Call once every block of the file has been added.
+  void ClearUnknownBlocks() { state_.has_unknown_blocks = false; }
   // Call for each run of bytes in a block of BlockKind::kData.
   void AddDataRange(ByteRange added);
   void Erase(const WrittenBlocks& blocks) { std::erase(state_.entries, blocks); }

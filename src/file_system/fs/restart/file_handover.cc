@@ -130,8 +130,11 @@ std::optional<std::string> FileHandover::AdvanceHandover() {
     return fmt::format("{:?} is not flushed",
                        ConvertToDisplayPath(session_.DescribePath(file->inode)));
   }
-  if (!std::exchange(has_registered_writers_, true)) scope.Spawn(RegisterProgramWriters());
-  if (is_flushing_) return "open programs are being locked";
+  if (std::ranges::any_of(session_.open_files.ListFiles(),
+                          [](const auto& file) { return HasUnregisteredWriter(*file); })) {
+    scope.Spawn(RegisterProgramWriters());
+  }
+  if (is_flushing_) return "files that are open for writing are being locked";
   if (!session_.open_files.GetInterruptionBacklog().unrecorded_paths.empty()) {
     return "interrupted files are not recorded";
   }
@@ -147,7 +150,6 @@ std::optional<std::string> FileHandover::AdvanceHandover() {
 }
 
 void FileHandover::CancelHandover() {
-  has_registered_writers_ = false;
   if (std::exchange(has_requested_reservation_, false)) {
     session_.membership.GetScope().Spawn(CancelReservation());
   }
@@ -159,7 +161,8 @@ SavedFiles FileHandover::SaveFiles() const {
       .incarnation = session_.membership.GetIncarnation(),
       .last_handle_id = table.GetLastHandleId(),
       .locks = session_.file_locks.SaveLocks(),
-      .marking_incarnations = session_.open_files.GetInterruptionBacklog().marking_incarnations};
+      .marking_incarnations = session_.open_files.GetInterruptionBacklog().marking_incarnations,
+      .lists_all_unflushed_blocks = true};
   std::map<InodeNumber, std::vector<SavedHandle>> handles;
   for (const auto& [id, handle] : table.GetHandles()) {
     handles[handle->file->inode].emplace_back(id, handle->is_writable, handle->is_directory,
@@ -182,14 +185,10 @@ Task<> FileHandover::FlushFiles() {
   is_flushing_ = false;
 }
 
-// The end of this incarnation releases the lock of each file.
+// The end of this incarnation releases the lock of each file, so a peer can make any executable.
 Task<> FileHandover::RegisterProgramWriters() {
   is_flushing_ = true;
-  for (const std::shared_ptr<OpenFile>& file : session_.open_files.ListFiles()) {
-    const std::shared_ptr<CachedInode> cached = session_.inodes.Find(file->inode);
-    if (!cached || file->writable_handle_count == 0) continue;
-    co_await RegisterWritersBeforeRelease(session_, *cached, {.dropped = lock::kWrite});
-  }
+  co_await RegisterWriters(session_, session_.open_files.ListFiles());
   is_flushing_ = false;
 }
 
@@ -220,7 +219,13 @@ bool FileHandover::IsReserved(const cluster::ReservedFiles& files) const {
 void RestoreOpenFiles(OpenFileTable& table, const SavedFiles& saved) {
   CHECK(table.GetHandles().empty());
   table.SetLastHandleId(saved.last_handle_id);
-  for (const SavedFile& file : saved.files) RestoreFile(table, file);
+  for (const SavedFile& file : saved.files) {
+    RestoreFile(table, file);
+    const bool has_writes = (file.has_write_mark && !file.is_synced) || file.has_unmarked_writers;
+    if (has_writes && !saved.lists_all_unflushed_blocks) {
+      table.FindFile(file.inode)->unflushed_blocks.AddUnknownBlocks(file.inode);
+    }
+  }
   table.GetInterruptionBacklog().marking_incarnations = saved.marking_incarnations;
 }
 

@@ -25,7 +25,6 @@ class FileHandover {
 
   Session& session_;
   bool is_flushing_ = false;
-  bool has_registered_writers_ = false;
   Semaphore reservation_mutex_;  // Orders the requests for it.
   bool has_requested_reservation_ = false;
   std::optional<cluster::ReservedFiles> announced_files_;  // Every live node has that reservation.

@@ -36,11 +36,14 @@ struct SavedFile {
 };
 
 struct SavedFiles {
+  static constexpr size_t kBaseFieldCount = 5;
+
   Incarnation incarnation = 0;  // That has made the cluster::RestartReservation.
   HandleId last_handle_id = 0;
   std::vector<SavedFile> files;
   std::vector<file_lock::SavedLocks> locks;
   std::set<Incarnation> marking_incarnations;
+  bool lists_all_unflushed_blocks = false;  // Release 0.3.0 omits those from before its restart.
 };
 
 }  // namespace wutong::fs

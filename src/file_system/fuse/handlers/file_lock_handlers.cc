@@ -63,7 +63,9 @@ Task<Result<>> FileLockHandlers::SetRequestedLock(Request& request, file_lock::F
   } else if (file->record->was_locked_exclusively && !IsSharedMemoryInUse(context_, file->inode)) {
     co_await WriteBackMappedStores(context_, file->record);
   }
-  if (requested.range.type == file_lock::FileLockType::kExclusive) {
+  // An unlock or a downgrade can split an exclusive range.
+  if (requested.range.type == file_lock::FileLockType::kExclusive ||
+      context_.file_system.HasExclusiveFileLock(file->inode, requested.handle, requested.owner)) {
     co_await KeepBoundaryPages(context_, file->inode, requested.handle, requested.range.first,
                                requested.range.last + 1, OriginalPages::Purpose::kLock);
   }

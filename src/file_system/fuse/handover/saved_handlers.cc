@@ -5,6 +5,21 @@
 #include "fuse/handover/saved_state.h"
 
 namespace wutong::fuse {
+namespace {
+
+// The drain has dropped these pages, so their next fill provides the bytes for a merge.
+void KeepLockBoundaries(HandlerContext& context, fs::InodeNumber inode) {
+  for (const file_lock::FileLock& lock : context.file_system.ListRestoredLocks(inode)) {
+    if (lock.range.type != file_lock::FileLockType::kExclusive) continue;
+    for (const uint64_t boundary : {lock.range.first, lock.range.last + 1}) {
+      if (const uint64_t remainder = boundary % Buffer::kPageSize; remainder != 0) {
+        context.checksums.KeepOriginal(inode, boundary - remainder, OriginalPages::Purpose::kLock);
+      }
+    }
+  }
+}
+
+}  // namespace
 
 SavedWriterState WriterState::SaveState() const {
   SavedWriterState saved{is_closed_, has_writer_failed_, was_writer_killed_, last_writer_,
@@ -68,9 +83,11 @@ void HandleTable::RestoreHandle(const SavedOpenFile& saved) {
   }
   file.is_program = saved.is_program;
   MirrorHandle(saved.handle, saved.is_directory);
+  std::vector<file_lock::FileLock> locks = context_.file_system.ListRestoredLocks(file.inode);
+  std::erase_if(locks, [&saved](const auto& lock) { return lock.handle != saved.handle; });
   if (file.listing_offsets || !context_.file_system.CheckHandle(saved.handle)) {
     RecordVolatileState(saved.handle);
-  } else if (!saved.is_program && context_.file_system.HasFileLocks(file.inode)) {
+  } else if (!locks.empty()) {
     RecordLock(saved.handle);
   }
   if (saved.is_directory) return;
@@ -256,7 +273,10 @@ void RequestDispatcher::RestoreState(const SavedHandlers& saved,
   context_.policy.lookups.RestoreThreads(saved.threads, context_.loop.GetTime());
   context_.shared_memory_files.RestoreState(saved.shared_memory_files);
   for (const SavedOpenFile& file : saved.open_files) handles_.RestoreHandle(file);
-  for (const SavedChecksums& file : saved.checksums) context_.checksums.RestoreState(file);
+  for (const SavedChecksums& file : saved.checksums) {
+    context_.checksums.RestoreState(file);
+    KeepLockBoundaries(context_, file.inode);
+  }
   holders_.RestoreState(saved, std::move(store), device);
   context_.unlinked_inodes.RestoreState(saved);
   for (const SavedInode& inode : saved.inodes) {

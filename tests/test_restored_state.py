@@ -1,0 +1,96 @@
+"""A restart, a crash and a rejoin keep or rebuild the state that protects open files."""
+
+import errno
+import fcntl
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from local_cluster import wait_until
+from posix_support import get_errno, run_command
+from remote_interpreter import RemoteInterpreter
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    """No delay of a test ends the mount."""
+    return create_cluster(settings={"crash_timeout_seconds": 600})
+
+
+def evaluate_steps(interpreter, *expressions):
+    for expression in expressions:
+        assert interpreter.evaluate_expression(f"({expression}, None)[1]") == "None", expression
+
+
+def wait_for_fence(cluster):
+    wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+
+
+@pytest.mark.parametrize("splits_range", [False, True])
+def test_store_under_record_lock_is_merged_after_restart(cluster, splits_range):
+    peer, _, local = (mount / "table" for mount in cluster.mounts)
+    peer.write_bytes(b"." * 4096)
+    with RemoteInterpreter(local) as mapper:
+        evaluate_steps(mapper, "mapping := mmap.mmap(file.fileno(), 0)",
+                       "fcntl.lockf(file, fcntl.LOCK_EX, 100, 0)")
+        if splits_range:
+            evaluate_steps(mapper, "fcntl.lockf(file, fcntl.LOCK_EX, 3996, 100)")
+        cluster.restart_node(2)
+        if splits_range:
+            evaluate_steps(mapper, "fcntl.lockf(file, fcntl.LOCK_UN, 3996, 100)")
+        evaluate_steps(mapper, "mapping.write(b'local')")
+        with peer.open("r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX, 100, 100)
+            os.pwrite(file.fileno(), b"peer", 100)
+        evaluate_steps(mapper, "fcntl.lockf(file, fcntl.LOCK_UN, 100, 0)", "mapping.flush()")
+    assert peer.read_bytes() == (b"local".ljust(100, b".") + b"peer").ljust(4096, b".")
+
+
+def test_reader_without_lock_survives_restart_and_crash(cluster):
+    path = cluster.mounts[2] / "asset"
+    path.write_bytes(b"asset")
+    with RemoteInterpreter(path, "rb") as reader, RemoteInterpreter(path, "rb") as holder:
+        evaluate_steps(holder, "fcntl.flock(file, fcntl.LOCK_SH)")
+        cluster.restart_node(2)
+        cluster.kill_nodes(2)
+        cluster.start_node(2)
+        assert reader.evaluate_expression("file.read()") == "b'asset'"
+        assert holder.evaluate_expression("file.read()") == "EIO"
+
+
+@pytest.mark.parametrize("event", ["restart", "fence"])
+def test_program_does_not_start_while_earlier_writer_has_it_open(cluster, event):
+    peer, _, local = (mount / "renderer" for mount in cluster.mounts)
+    with RemoteInterpreter(local, "wb") as writer:
+        evaluate_steps(writer, "file.write(open('/bin/true', 'rb').read())", "os.fsync(file)")
+        if event == "restart":
+            cluster.restart_node(2)
+        else:
+            with cluster.keep_nodes_paused(2):
+                wait_for_fence(cluster)
+            # The new incarnation has announced the descriptor when it answers a lock query.
+            evaluate_steps(writer, "fcntl.fcntl(file, fcntl.F_GETLK, bytes(32))")
+        peer.chmod(0o755)
+        assert get_errno(run_command, peer) == errno.ETXTBSY
+        evaluate_steps(writer, "file.close()")
+    run_command(peer)
+
+
+def test_rejoined_writer_does_not_change_program_that_started_during_fence(cluster):
+    peer, _, local = (mount / "renderer" for mount in cluster.mounts)
+    with RemoteInterpreter(local, "wb") as writer:
+        evaluate_steps(writer, f"file.write(open('{shutil.which('cat')}', 'rb').read())",
+                       "os.fsync(file)")
+        with cluster.keep_nodes_paused(2):
+            wait_for_fence(cluster)
+            peer.chmod(0o755)
+            process = subprocess.Popen([peer], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        with process:
+            for change in ("file.truncate(0)", "os.pwrite(file.fileno(), b'new', 0)",
+                           "os.posix_fallocate(file.fileno(), 0, 1 << 20)"):
+                assert writer.evaluate_expression(change) == "ETXTBSY"
+            assert process.communicate(b"frame", timeout=60)[0] == b"frame"
+        evaluate_steps(writer, "file.truncate(0)", "file.close()")
+    assert peer.read_bytes() == b""
