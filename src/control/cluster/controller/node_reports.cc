@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/safety_rules.h"
+#include "cluster/edits/past_copies.h"
 
 namespace wutong::cluster {
 
@@ -26,6 +27,30 @@ ClusterSpace ComputeSpace(const ClusterMap& map, const SpaceLedger& ledger) {
     used_bytes += FindGroupBytes(map, ledger, id).value_or(0);
   }
   return {std::max<uint64_t>(ledger.GetUsableBytes(), used_bytes), used_bytes};
+}
+
+// The draining disks outside the write set of `group` whose drain has not ended: the group needs
+// their copy, or its replicas may need blocks of it.
+std::set<DiskId> ListUndrainedDisks(const ClusterMap& map, const SpaceLedger& ledger,
+                                    const GroupRecord& group) {
+  std::set<DiskId> disks;
+  const auto is_candidate = [&](DiskId disk) {
+    return ledger[disk].is_draining && group.FindReplica(disk) == nullptr;
+  };
+  const auto insert_if_needed = [&](DiskId disk) {
+    if (is_candidate(disk) && map.disks.at(disk).state < DiskState::kFailed &&
+        IsCopyNeeded(map, ledger, group, disk)) {
+      disks.insert(disk);
+    }
+  };
+  for (const DiskId disk : group.absent_disks) {
+    if (is_candidate(disk) && ledger[disk].is_online) disks.insert(disk);
+  }
+  for (const DiskId disk : group.assigned_disks) insert_if_needed(disk);
+  for (const PastWriteSet& set : group.past_write_sets) {
+    for (const PastMember& member : set.members) insert_if_needed(member.disk);
+  }
+  return disks;
 }
 
 void CheckFailureDomains(const ClusterMap& map, const SpaceLedger& ledger, ClusterStatus& status) {
@@ -136,10 +161,8 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
       disks[replica.disk].idle_substitute_count +=
           replica.role == ReplicaRole::kSubstitute && !replica.NeedsRecentWrites();
     }
-    // A drain has not ended while the other replicas may need blocks of this copy.
-    for (const DiskId disk : map.groups[id].absent_disks) {
-      disks[disk].replica_count += ledger[disk].is_online && ledger[disk].is_draining &&
-                                   map.groups[id].FindReplica(disk) == nullptr;
+    for (const DiskId disk : ListUndrainedDisks(map, ledger, map.groups[id])) {
+      ++disks[disk].replica_count;
     }
   }
   std::map<NodeId, NodeStatus> nodes;

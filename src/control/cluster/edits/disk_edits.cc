@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/edits/past_copies.h"
 #include "cluster/edits/write_sets.h"
 
 namespace wutong::cluster {
@@ -188,16 +189,20 @@ Result<DiskId> FindDiskByPath(const ClusterMap& map, NodeId node, std::string_vi
 Result<> CheckDiskIsExpendable(const ClusterMap& map, DiskId disk) {
   const DiskRecord& record = map.disks.at(disk);
   const std::string& node_name = map.nodes.at(record.node).name;
+  const DiskReports reports;
+  const PlacementInputs inputs{reports};
+  const SpaceLedger ledger(map, inputs);
   for (size_t id = 0; id < map.groups.size(); ++id) {
     const GroupRecord& group = map.groups[id];
-    if (group.FindReplica(disk) != nullptr ||
-        (map.IsOnline(disk) && std::ranges::count(group.absent_disks, disk) > 0)) {
-      return MakeError(ErrorCode::kConflict, "disk {:?} of node {:?} has replicas: drain it first",
-                       record.path, node_name);
-    }
     if (!group.GetPrimary() && IsInPastWriteSet(group, disk)) {
       return MakeError(ErrorCode::kConflict,
                        "group {} is unavailable and may need disk {:?} of node {:?}", id,
+                       record.path, node_name);
+    }
+    if (group.FindReplica(disk) != nullptr ||
+        (map.IsOnline(disk) && (std::ranges::count(group.absent_disks, disk) > 0 ||
+                                IsCopyNeeded(map, ledger, group, disk)))) {
+      return MakeError(ErrorCode::kConflict, "disk {:?} of node {:?} has replicas: drain it first",
                        record.path, node_name);
     }
   }

@@ -26,7 +26,8 @@ bool CopyWriteCounters(ClusterMap& map, const DiskReports& reports, size_t max_c
 
 // Fails with kNotFound.
 Result<DiskId> FindDiskByPath(const ClusterMap& map, NodeId node, std::string_view path);
-// Fails with kConflict if the disk serves a group, or may have the last copy of some write.
+// Fails with kConflict if the disk may have the last copy of some write, or is online and has a
+// copy that a group needs.
 Result<> CheckDiskIsExpendable(const ClusterMap& map, DiskId disk);
 
 // Deletes a disk that is not online, and every reference to its id. A merge can still use it if it

@@ -3,6 +3,7 @@
 #include <set>
 #include <tuple>
 
+#include "cluster/edits/past_copies.h"
 #include "cluster/edits/rebalancing.h"
 
 namespace wutong::cluster {
@@ -45,6 +46,7 @@ class Assigner {
       while (map_.groups[id].assigned_disks.size() > map_.replica_count) RemoveSurplusDisk(id);
       ReplaceUnfitDisks(id);
       if (ledger_.HasMaintenance()) AssignDiskOutsideMaintenance(id);
+      RestorePastCopies(id);
     }
     const size_t first_new_id = map_.groups.size();
     CreateGroups();
@@ -61,13 +63,20 @@ class Assigner {
 
   // Replaces one assigned disk that is not serving, unless a second one is.
   void StartEarlyRepair(GroupId id) {
-    GroupRecord& group = map_.groups[id];
     const auto is_serving = [this](DiskId disk) { return ledger_[disk].is_serving; };
-    const auto entry = std::ranges::find_if_not(group.assigned_disks, is_serving);
-    if (!ledger_.HasAllReports() || entry == group.assigned_disks.end() ||
-        std::ranges::count_if(group.assigned_disks, is_serving) > 1) {
-      return;
+    if (ledger_.HasAllReports() &&
+        std::ranges::count_if(map_.groups[id].assigned_disks, is_serving) <= 1) {
+      ReplaceAbsentDisk(id);
     }
+  }
+
+ private:
+  // Starts a repair in place of one assigned disk that is not serving, if another disk has room.
+  void ReplaceAbsentDisk(GroupId id) {
+    GroupRecord& group = map_.groups[id];
+    const auto entry = std::ranges::find_if_not(
+        group.assigned_disks, [this](DiskId disk) { return ledger_[disk].is_serving; });
+    if (entry == group.assigned_disks.end()) return;
     const DiskId absent_disk = *entry;
     const std::optional<DiskId> target =
         ChooseDisk(id, assignments_.ListOtherDisks(id, absent_disk), Urgency::kRepair);
@@ -78,9 +87,23 @@ class Assigner {
     group.is_under_repair = true;
   }
 
- private:
+  // Neither a maintenance nor the backfill delay postpones this. A pending resync restores a copy.
+  void RestorePastCopies(GroupId id) {
+    const GroupRecord& group = map_.groups[id];
+    const auto needs_resync = [&](DiskId disk) {
+      return ledger_[disk].is_serving && !IsCompleteOn(id, disk);
+    };
+    if (HasLostPastCopy(map_, ledger_, group) &&
+        std::ranges::none_of(group.assigned_disks, needs_resync)) {
+      ReplaceAbsentDisk(id);
+    }
+  }
+
   void RecordAbsentDisk(GroupRecord& group, DiskId disk) const {
-    if (group.absent_disks.size() < map_.replica_count) group.absent_disks.push_back(disk);
+    if (group.absent_disks.size() < map_.replica_count &&
+        std::ranges::count(group.absent_disks, disk) == 0) {
+      group.absent_disks.push_back(disk);
+    }
   }
 
   bool IsCompleteOn(GroupId id, DiskId disk) const {

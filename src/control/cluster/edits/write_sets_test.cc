@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/safety_rules.h"
+#include "cluster/controller/node_reports.h"
 #include "cluster/edits/disk_edits.h"
 #include "cluster/edits/map_edits.h"
 #include "cluster/edits/placement.h"
@@ -258,6 +259,93 @@ TEST_F(WriteSetTest, MergesFromOneCrashedNodeOnlyIfOperatorTrustsIt) {
   ASSERT_TRUE(ApplyOperatorChange(map, TrustLiveDisks{}, {reports}));
   for (int hour = 0; hour < 2; ++hour, now += 1h) CommitEpoch();
   EXPECT_EQ(ListMergeNodes(), std::vector<NodeId>{0});
+}
+
+// Group 0 has written to a substitute while its home, node 0, is off in maintenance.
+class PastCopyTest : public testing::TestWithParam<uint32_t>, protected MapModel {
+ protected:
+  PastCopyTest() : MapModel(7, /*replica_count=*/GetParam()) {
+    installed_epoch = std::numeric_limits<Epoch>::max();
+    map.nodes.at(0).maintenance_end_tick = 1000;
+    CommitEpoch();
+    substitute = GetGroup().write_set.back().node;
+    CHECK(GetGroup().write_set.back().role == ReplicaRole::kSubstitute);
+    CommitEpoch();
+  }
+
+  void FinishAllResyncs() {
+    for (int round = 0; round < 4; ++round) {
+      CommitEpoch();
+      for (GroupRecord& group : map.groups) {
+        for (const Replica& replica : std::vector(group.write_set)) {
+          CompleteResync(group, replica.disk, replica.join_epoch, map.epoch);
+        }
+      }
+    }
+    CommitEpoch();
+  }
+  uint32_t GetReportedReplicaCount(NodeId node) const {
+    const ClusterStatus status = NodeReports().MakeStatus(map, {reports}, /*voter_count=*/0);
+    return status.nodes.at(node).disks.at(0).replica_count;
+  }
+
+  NodeId substitute = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, PastCopyTest, testing::Values(2, 3));
+
+TEST_P(PastCopyTest, MaintenanceAloneStartsNoRepair) {
+  Fence(0);
+  Fence(substitute);
+  FinishAllResyncs();
+  EXPECT_EQ(GetGroup().CountCompleteReplicas(), map.replica_count - 1);
+}
+
+TEST_P(PastCopyTest, DrainOfSubstituteEndsOnlyAfterRepair) {
+  Fence(0);
+  map.nodes.at(substitute).is_draining = true;
+  CommitEpoch();
+  ASSERT_EQ(GetGroup().FindReplica(GetDisk(substitute)), nullptr);
+  // The groups of which it is a complete replica do not count.
+  map.groups.resize(1);
+  EXPECT_EQ(GetReportedReplicaCount(substitute), 1);
+  EXPECT_FALSE(CheckDiskIsExpendable(map, GetDisk(substitute)));
+  FinishAllResyncs();
+  EXPECT_TRUE(map.IsHealthy(0));
+  EXPECT_EQ(GetReportedReplicaCount(substitute), 0);
+  EXPECT_TRUE(CheckDiskIsExpendable(map, GetDisk(substitute)));
+}
+
+TEST_P(PastCopyTest, FailureOfSubstituteStartsRepair) {
+  SetNodeDisks(map, substitute, {}, reports);
+  FinishAllResyncs();
+  EXPECT_TRUE(map.IsHealthy(0));
+}
+
+TEST_P(PastCopyTest, RemovalOfSubstituteStartsRepair) {
+  Fence(substitute);
+  CommitEpoch();
+  DeleteDisk(map, GetDisk(substitute), reports);
+  FinishAllResyncs();
+  EXPECT_TRUE(map.IsHealthy(0));
+}
+
+TEST_P(PastCopyTest, AbsentSubstituteIsRepairedAfterBackfillDelay) {
+  Fence(substitute);
+  map.tick += 600;
+  FinishAllResyncs();
+  EXPECT_TRUE(map.IsHealthy(0));
+}
+
+TEST_P(PastCopyTest, DiskInMaintenanceIsExpendableOnlyAfterItsDrain) {
+  EXPECT_FALSE(CheckDiskIsExpendable(map, GetDisk(0)));
+  map.nodes.at(0).is_draining = true;
+  CommitEpoch();
+  EXPECT_GT(GetReportedReplicaCount(0), 0);
+  EXPECT_FALSE(CheckDiskIsExpendable(map, GetDisk(0)));
+  FinishAllResyncs();
+  EXPECT_EQ(GetReportedReplicaCount(0), 0);
+  EXPECT_TRUE(CheckDiskIsExpendable(map, GetDisk(0)));
 }
 
 // Applies random faults to a model in which each node stores a set of writes per group. Returns
