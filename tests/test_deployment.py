@@ -109,6 +109,34 @@ def test_ephemeral_node_is_deleted_with_its_key(machines):
     verify_files(d.mount, files)
 
 
+def test_ephemeral_token_adds_only_ephemeral_nodes(machines):
+    a, b, c, d, e = machines
+    a.configure_node("init")
+    a.run_command("node", "start")
+    for machine in (b, c):
+        machine.join_cluster(a)
+    a.wait_for_nodes(dict.fromkeys("abc", "up"))
+    token = a.run_command("token", "--ephemeral").stdout
+    for arguments in ([], ["--set", "is_controller=true"], ["--set", "is_controller=false"]):
+        result = d.configure_node("join", *arguments, input=token, check=False)
+        assert "only ephemeral nodes" in result.stderr
+
+    c.run_command("node", "stop")
+    a.wait_for_nodes({"a": "up", "b": "up", "c": "down"}, expected_health=None)
+    result = c.run_command("node", "rekey", input=token, check=False)
+    assert "only ephemeral nodes" in result.stderr
+    e.name = c.name
+    assert "permanent node" in e.configure_node("join", "--ephemeral", input=token,
+                                                check=False).stderr
+    c.run_command("node", "start")
+
+    d.configure_node("join", "--ephemeral", input=token)
+    d.run_command("node", "rekey", input=token)
+    d.run_command("node", "start")
+    a.wait_for_nodes(dict.fromkeys("abcd", "up"))
+    assert "only a controller" in d.run_command("token", check=False).stderr
+
+
 @pytest.mark.parametrize("is_ephemeral", [True, False])
 def test_paused_node_resumes_after_its_deletion(machines, is_ephemeral):
     a, b, c, d, _ = machines

@@ -20,14 +20,15 @@ Result<std::string> ComputeSecret(const KeyStore& keys, std::string_view peer_ke
                                   const TokenClaim& claim) {
   return host::DeriveSecret(
       TRY(keys.ComputeSharedSecret(peer_key)),
-      fmt::format("token {} {}", claim.expiry_time.count(), claim.issuer_key));
+      fmt::format("{} {} {}", claim.is_ephemeral ? "ephemeral token" : "token",
+                  claim.expiry_time.count(), claim.issuer_key));
 }
 
 }  // namespace
 
-Result<JoinToken> IssueJoinToken(const KeyStore& keys, UnixTime expiry_time) {
+Result<JoinToken> IssueJoinToken(const KeyStore& keys, UnixTime expiry_time, bool is_ephemeral) {
   JoinToken token{.cluster_id = keys.GetCredentials().cluster_id,
-                  .claim = {keys.GetOwnLinkKey(), expiry_time}};
+                  .claim = {keys.GetOwnLinkKey(), expiry_time, is_ephemeral}};
   for (const cluster::KeyRecord& controller : keys.ListControllers()) {
     if (controller.address.empty()) continue;
     token.secrets[controller.address] = TRY(ComputeSecret(keys, controller.link_key, token.claim));

@@ -16,6 +16,8 @@ constexpr Duration kSaveRetryInterval = 10s;
 constexpr rpc::CallOptions kPollOptions{rpc::Channel::kControl, /*timeout=*/2s};
 // A controller that has just started may not have loaded the latest keyring yet.
 constexpr int kMaxRefusedPollCount = 3;
+// An earlier active controller lets an ephemeral key replace a permanent one, or become one.
+constexpr uint32_t kEphemeralTokenFeatureLevel = 4;
 
 bool IsPermanentRefusal(const Result<>& result) {
   if (result) return false;
@@ -83,18 +85,47 @@ void KeyService::ServeRequests() {
                                        return cluster::QueryClusterStatus(
                                            rpc_, options_.list_controllers(), kForwardingTimeout);
                                      }),
-      rpc_.Serve<TokenRegistrationRequest>(
-          scope_, [this](CallHeader, TokenRegistrationRequest request) {
-            return ForwardRegistration(std::move(request.registration));
+      rpc_.Serve<TokenRegistrationRequest>(scope_,
+                                           [this](CallHeader, TokenRegistrationRequest request) {
+                                             return ForwardRegistration(
+                                                 std::move(request.registration));
+                                           }),
+      rpc_.Serve<EphemeralRegistrationRequest>(
+          scope_, [this](CallHeader, EphemeralRegistrationRequest request) {
+            return ForwardEphemeralRegistration(std::move(request.registration));
           })};
 }
 
-Task<Result<cluster::Keyring>> KeyService::ForwardRegistration(
+Task<Result<cluster::Keyring>> KeyService::ForwardEphemeralRegistration(
     cluster::KeyRegistration registration) {
+  if (!registration.record.is_ephemeral || registration.record.is_controller ||
+      registration.has_default_role) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the token adds only ephemeral nodes, and node {:?} is not one; join with "
+                        "--ephemeral, or run 'wutong token' without it",
+                        registration.name);
+  }
+  co_return co_await ForwardRegistration(std::move(registration), kEphemeralTokenFeatureLevel);
+}
+
+Task<Result<cluster::Keyring>> KeyService::ForwardRegistration(
+    cluster::KeyRegistration registration, uint32_t min_feature_level) {
   // A handler starts without a suspension, so this is the keyring that has authorized the token.
   registration.issuer_keys.clear();
   for (const cluster::KeyRecord& controller : keys_.ListControllers()) {
     if (controller.HasKey()) registration.issuer_keys.push_back(controller.link_key);
+  }
+  if (queried_feature_level_ < min_feature_level) {
+    const uint32_t level = CO_TRY(co_await cluster::QueryClusterStatus(
+                                      rpc_, options_.list_controllers(), kForwardingTimeout))
+                               .feature_level;
+    if (level < min_feature_level) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "this token needs feature level {}, and the cluster has {}; upgrade the "
+                          "nodes that 'wutong status' names",
+                          min_feature_level, level);
+    }
+    queried_feature_level_ = level;
   }
   cluster::Keyring keyring = CO_TRY(co_await cluster::RequestKeyRegistration(
       rpc_, options_.list_controllers(), std::move(registration), kForwardingTimeout));

@@ -33,7 +33,10 @@ class KeyService {
 
  private:
   void ServeRequests();
-  Task<Result<cluster::Keyring>> ForwardRegistration(cluster::KeyRegistration registration);
+  Task<Result<cluster::Keyring>> ForwardRegistration(cluster::KeyRegistration registration,
+                                                     uint32_t min_feature_level = 0);
+  Task<Result<cluster::Keyring>> ForwardEphemeralRegistration(
+      cluster::KeyRegistration registration);
   Task<> ReportEtcdKeys();
   Task<> SaveChanges();
   Task<> PollControllers();
@@ -46,6 +49,7 @@ class KeyService {
   KeyStore& keys_;
   const KeyServiceOptions options_;
   const cluster::KeyRecord own_record_;
+  uint32_t queried_feature_level_ = 0;  // The cluster has at least this one.
   std::vector<std::shared_ptr<void>> registrations_;
   TaskScope scope_;
 };

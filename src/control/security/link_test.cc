@@ -27,6 +27,7 @@ struct EchoRequest {
 using NodeRequest = EchoRequest<200>;
 using ControllerRequest = EchoRequest<cluster::RegisterKeyRequest::kMethod>;
 using TokenRequest = EchoRequest<TokenRegistrationRequest::kMethod>;
+using EphemeralTokenRequest = EchoRequest<EphemeralRegistrationRequest::kMethod>;
 using SharedKeyRequest = EchoRequest<ExchangeKeysRequest::kMethod>;
 
 template <typename Request>
@@ -54,7 +55,8 @@ struct TestNode {
   TaskScope scope{machine};
   std::vector<std::shared_ptr<void>> registrations = {
       ServeEcho<NodeRequest>(*endpoint, scope), ServeEcho<ControllerRequest>(*endpoint, scope),
-      ServeEcho<TokenRequest>(*endpoint, scope), ServeEcho<SharedKeyRequest>(*endpoint, scope)};
+      ServeEcho<TokenRequest>(*endpoint, scope), ServeEcho<SharedKeyRequest>(*endpoint, scope),
+      ServeEcho<EphemeralTokenRequest>(*endpoint, scope)};
 };
 
 // Nodes 0 and 1 are controllers. Machine kSpareIndex has no node in the keyring.
@@ -252,6 +254,18 @@ TEST_F(LinkTest, TokenOnlyRegistersAndEndsWithItsIssuer) {
   RevokeKey(0, 1);
   EXPECT_FALSE(Call<TokenRequest>(kSpareIndex, 1));
   EXPECT_THAT(Call<TokenRequest>(kSpareIndex, 1).error().message, HasSubstr("issuer"));
+}
+
+TEST_F(LinkTest, EphemeralTokenCannotBeWidened) {
+  JoinToken token =
+      IssueJoinToken(nodes_[0]->keys, GetUnixTime() + 1h, /*is_ephemeral=*/true).value();
+  StartSecretClient(CreateTokenAuthenticator(ParseJoinToken(FormatJoinToken(token)).value()));
+  EXPECT_TRUE(Call<EphemeralTokenRequest>(kSpareIndex, 1));
+  EXPECT_FALSE(Call<TokenRequest>(kSpareIndex, 1));
+  EXPECT_FALSE(Call<NodeRequest>(kSpareIndex, 1));
+  token.claim.is_ephemeral = false;
+  StartSecretClient(CreateTokenAuthenticator(token));
+  EXPECT_FALSE(Call<TokenRequest>(kSpareIndex, 1));
 }
 
 TEST_F(LinkTest, ExpiredTokenCannotBeExtended) {

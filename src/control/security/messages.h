@@ -35,8 +35,8 @@ struct UpgradeReport {
   std::string refusal;
 };
 
-// These two need a join token, and are forwarded to the active controller, for which the token may
-// have no secret.
+// These three need a join token, and are forwarded to the active controller, for which the token
+// may have no secret.
 struct TokenStatusRequest {
   static constexpr rpc::MethodId kMethod = 132;
   using Response = cluster::ClusterStatus;
@@ -44,6 +44,14 @@ struct TokenStatusRequest {
 
 struct TokenRegistrationRequest {
   static constexpr rpc::MethodId kMethod = 133;
+  using Response = cluster::Keyring;
+
+  cluster::KeyRegistration registration;
+};
+
+// The only registration that a token with `is_ephemeral` may send.
+struct EphemeralRegistrationRequest {
+  static constexpr rpc::MethodId kMethod = 135;
   using Response = cluster::Keyring;
 
   cluster::KeyRegistration registration;

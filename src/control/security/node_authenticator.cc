@@ -8,13 +8,21 @@
 namespace wutong::security {
 namespace {
 
-enum class PeerRole : uint8_t { kNode, kController, kTokenHolder, kSharedKeyHolder };
+enum class PeerRole : uint8_t {
+  kNode,
+  kController,
+  kTokenHolder,
+  kEphemeralTokenHolder,
+  kSharedKeyHolder
+};
 
 bool MayCallMethod(PeerRole role, rpc::MethodId method) {
   switch (method) {
     case cluster::RegisterKeyRequest::kMethod:
       return role == PeerRole::kController;
     case TokenStatusRequest::kMethod:
+    case EphemeralRegistrationRequest::kMethod:
+      return role == PeerRole::kTokenHolder || role == PeerRole::kEphemeralTokenHolder;
     case TokenRegistrationRequest::kMethod:
       return role == PeerRole::kTokenHolder;
     case ExchangeKeysRequest::kMethod:
@@ -52,7 +60,7 @@ class NodeSession : public LinkSession {
       : LinkSession(requires_encryption), keys_(keys) {}
 
   Result<> AuthorizeFrame(std::optional<rpc::MethodId> method) final {
-    const bool can_expire = role_ == PeerRole::kTokenHolder || role_ == PeerRole::kSharedKeyHolder;
+    const bool can_expire = role_ != PeerRole::kNode && role_ != PeerRole::kController;
     if (can_expire || checked_change_count_ != keys_.GetChangeCount()) {
       role_ = TRY(GetPeerRole());
       checked_change_count_ = keys_.GetChangeCount();
@@ -177,8 +185,9 @@ class ServerSession final : public NodeSession {
       return GetNodeRole(GetKeys(), claim->client_key);
     }
     TRY(DeriveSecret());
-    return std::holds_alternative<TokenClaim>(claim_) ? PeerRole::kTokenHolder
-                                                      : PeerRole::kSharedKeyHolder;
+    const auto* token = std::get_if<TokenClaim>(&claim_);
+    if (token == nullptr) return PeerRole::kSharedKeyHolder;
+    return token->is_ephemeral ? PeerRole::kEphemeralTokenHolder : PeerRole::kTokenHolder;
   }
 
   Address own_address_;

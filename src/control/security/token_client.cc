@@ -8,7 +8,8 @@
 namespace wutong::security {
 
 TokenClient::TokenClient(const JoinToken& token)
-    : network_(real_runtime::CreateTcpNetwork(loop_)),
+    : is_token_ephemeral_(token.claim.is_ephemeral),
+      network_(real_runtime::CreateTcpNetwork(loop_)),
       authenticator_(CreateTokenAuthenticator(token)),
       rpc_(rpc::CreateRpcClient(loop_, *network_, authenticator_.get())) {
   for (const auto& [address, secret] : token.secrets) controllers_.push_back(address);
@@ -19,6 +20,8 @@ Result<cluster::ClusterStatus> TokenClient::QueryStatus() {
 }
 
 Result<cluster::Keyring> TokenClient::RegisterKey(cluster::KeyRegistration registration) {
+  if (is_token_ephemeral_)
+    return CallControllers(EphemeralRegistrationRequest{std::move(registration)});
   return CallControllers(TokenRegistrationRequest{std::move(registration)});
 }
 

@@ -19,6 +19,7 @@ class TokenClient {
   template <typename Request>
   Result<typename Request::Response> CallControllers(const Request& request);
 
+  bool is_token_ephemeral_;
   real_runtime::RealEventLoop loop_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<rpc::ClientAuthenticator> authenticator_;

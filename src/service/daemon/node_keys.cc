@@ -30,10 +30,10 @@ Result<std::unique_ptr<security::KeyStore>> OpenKeyStore(const config::NodeConfi
 }
 
 Result<security::JoinToken> IssueJoinToken(const config::NodeConfig& config,
-                                           std::chrono::seconds lifetime) {
+                                           std::chrono::seconds lifetime, bool is_ephemeral) {
   const std::unique_ptr<security::KeyStore> keys = TRY(GetKeyFiles(config).LoadKeyStore());
   security::JoinToken token =
-      TRY(security::IssueJoinToken(*keys, security::GetUnixTime() + lifetime));
+      TRY(security::IssueJoinToken(*keys, security::GetUnixTime() + lifetime, is_ephemeral));
   token.uses_tls = config.uses_tls;
   return token;
 }

@@ -77,10 +77,9 @@ Result<> ConfigureMachine(const MachineArguments& arguments, const std::string& 
   const bool has_default_role =
       !config.is_ephemeral && TRY(ApplyMachineArguments(defaults, arguments)) != config;
   const security::Credentials credentials = security::GenerateCredentials(token.cluster_id);
-  cluster::KeyRecord key =
-      credentials.MakeKeyRecord(config.address.ToString(), config.is_controller);
-  key.is_ephemeral = config.is_ephemeral;
-  const cluster::Keyring keyring = TRY(client.RegisterKey({config.name, key, has_default_role}));
+  cluster::KeyRegistration registration = MakeKeyRegistration(config, credentials);
+  registration.has_default_role = has_default_role;
+  const cluster::Keyring keyring = TRY(client.RegisterKey(std::move(registration)));
   config.is_controller = keyring.records.at(config.name).is_controller;
   IgnoreTerminationSignals();
   TRY(WriteMachineFiles(arguments.config_path, config, credentials, keyring));

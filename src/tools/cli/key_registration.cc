@@ -40,6 +40,14 @@ Result<security::JoinToken> ReadJoinToken(std::string token_argument) {
   return ExtractJoinToken(input);
 }
 
+cluster::KeyRegistration MakeKeyRegistration(const config::NodeConfig& config,
+                                             const security::Credentials& credentials) {
+  cluster::KeyRecord key =
+      credentials.MakeKeyRecord(config.address.ToString(), config.is_controller);
+  key.is_ephemeral = config.is_ephemeral;
+  return {config.name, std::move(key)};
+}
+
 Result<> ReplaceNodeKey(const config::NodeConfig& config, const security::JoinToken& token) {
   if (const auto previous = security::ReadCredentials(config.credentials_file);
       previous && previous->cluster_id != token.cluster_id) {
@@ -52,8 +60,8 @@ Result<> ReplaceNodeKey(const config::NodeConfig& config, const security::JoinTo
     return host::MakeSystemError("write to directory", config.credentials_file.parent_path());
   }
   const security::Credentials credentials = security::GenerateCredentials(token.cluster_id);
-  const cluster::Keyring keyring = TRY(security::TokenClient(token).RegisterKey(
-      {config.name, credentials.MakeKeyRecord(config.address.ToString(), config.is_controller)}));
+  const cluster::Keyring keyring =
+      TRY(security::TokenClient(token).RegisterKey(MakeKeyRegistration(config, credentials)));
   // The registration has shown that etcd has a quorum without this node.
   TRY(ArchiveDataOfFormerMember(config));
   return daemon::GetKeyFiles(config).WriteKeys(credentials, keyring);

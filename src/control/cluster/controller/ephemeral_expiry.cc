@@ -52,7 +52,10 @@ void EphemeralExpiry::RemoveExpiredNodes(ClusterMap& map, TimePoint now) {
   }
   for (const std::string& name : expired_names) {
     Log(LogLevel::kInfo, "deleting ephemeral node {:?} in epoch {}", name, map.epoch);
-    RevokeNodeKey(map.keyring, name);
+    // A permanent machine may have joined under the name, and be about to start.
+    const auto key = map.keyring.records.find(name);
+    if (key != map.keyring.records.end() && key->second.is_ephemeral)
+      RevokeNodeKey(map.keyring, name);
   }
 }
 

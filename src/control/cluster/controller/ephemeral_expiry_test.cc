@@ -66,6 +66,16 @@ TEST_F(EphemeralExpiryTest, NewKeyOrIncarnationRestartsTheRetention) {
   EXPECT_EQ(map_.nodes.size() + map_.keyring.records.size(), 2);
 }
 
+TEST_F(EphemeralExpiryTest, KeepsAPermanentKeyThatHasTakenTheName) {
+  RegisterKey("cloud");
+  FenceIncarnation(map_, Join("cloud"), reports_);
+  const std::string key(32, 'p');
+  ASSERT_TRUE(RegisterNodeKey(map_, {"cloud", {.address = "a", .link_key = key, .etcd_key = key}}));
+  AdvanceTime(2h);
+  EXPECT_TRUE(map_.nodes.empty());
+  EXPECT_EQ(map_.keyring.records.size(), 1);
+}
+
 TEST_F(EphemeralExpiryTest, RevokesAKeyThatIsNeverUsed) {
   RegisterKey("cloud");
   AdvanceTime(59min);

@@ -30,9 +30,20 @@ Result<> CheckIdentityIsFree(const ClusterMap& map, const KeyRegistration& regis
     const bool has_name = name == registration.name;
     const bool has_address = record.address == registration.record.address;
     if (!has_name && !has_address) continue;
+    if (registration.record.is_ephemeral && !record.is_ephemeral &&
+        (has_name || record.is_controller)) {
+      return MakeError(ErrorCode::kConflict,
+                       "the cluster has permanent node {:?} at {}, which an ephemeral node cannot "
+                       "replace; choose another --name and --address, or delete that node with "
+                       "'wutong node remove'",
+                       name, record.address);
+    }
     // If the node has never run and both match, this repeats a `wutong join` that failed midway.
+    // An ephemeral machine may also have been terminated before its node started.
     const std::optional<NodeId> node = FindNodeByName(map, name);
-    if (node ? map.nodes.at(*node).incarnation == 0 : has_name && has_address) continue;
+    if (node ? map.nodes.at(*node).incarnation == 0
+             : record.is_ephemeral || (has_name && has_address))
+      continue;
     return MakeError(ErrorCode::kConflict,
                      "the cluster has node {:?} at {}; choose another --name and --address, or {}",
                      name, record.address,
@@ -106,6 +117,13 @@ Result<> AdmitNodeKey(Keyring& keyring, const NodeIdentity& identity) {
                      "node {:?} did not join as a controller; to make it one, run 'wutong node "
                      "rekey'",
                      identity.name);
+  }
+  if (entry->second.is_ephemeral && !identity.is_ephemeral) {
+    return MakeError(
+        ErrorCode::kUnauthenticated,
+        "node {:?} joined as an ephemeral node; to make it permanent, run 'wutong node "
+        "rekey'",
+        identity.name);
   }
   SetRecord(keyring, identity.name,
             {identity.address, identity.is_controller, identity.link_key, entry->second.etcd_key,

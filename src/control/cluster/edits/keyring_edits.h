@@ -15,8 +15,9 @@ void MergeLocalKeyring(ClusterMap& map, const Keyring& local);
 
 // Fails unless the node's key is registered for its name and role. Records its address.
 Result<> AdmitNodeKey(Keyring& keyring, const NodeIdentity& identity);
-// Replaces the key of a node that is down. Fails with kConflict if a node that is running, or has
-// not run yet, has the name or the address.
+// Replaces the key of a node that is down. Fails with kConflict if a node that is running, or is
+// permanent and has not run yet, has the name or the address. An ephemeral key takes neither the
+// name of a permanent node nor the address of a controller.
 Result<> RegisterNodeKey(ClusterMap& map, KeyRegistration registration);
 // Returns whether the node had a record.
 bool RevokeNodeKey(Keyring& keyring, const std::string& name);

@@ -14,6 +14,12 @@ KeyRegistration MakeRegistration(const std::string& name, const Address& address
   return {name, {address, /*is_controller=*/false, key, key}, /*has_default_role=*/true};
 }
 
+KeyRegistration MakeEphemeralRegistration(const std::string& name, const Address& address,
+                                          char key_byte) {
+  const std::string key(32, key_byte);
+  return {name, {address, /*is_controller=*/false, key, key, /*is_ephemeral=*/true}};
+}
+
 TEST(KeyringTest, FirstThreeNodesBecomeControllers) {
   ClusterMap map;
   for (const std::string name : {"a", "b", "c", "d"}) {
@@ -49,6 +55,31 @@ TEST(KeyringTest, OnlyNodeThatIsDownGivesUpItsNameOrAddress) {
   EXPECT_TRUE(RegisterNodeKey(map, MakeRegistration("a", "a:1", '3')));
   EXPECT_TRUE(RegisterNodeKey(map, MakeRegistration("b", "a:1", '4')));
   EXPECT_EQ(map.keyring.records["a"].address, "");
+}
+
+TEST(KeyringTest, EphemeralKeyReplacesOnlyEphemeralKeys) {
+  ClusterMap map;
+  ASSERT_TRUE(RegisterNodeKey(map, MakeRegistration("a", "a:1", '1')));
+  EXPECT_FALSE(RegisterNodeKey(map, MakeEphemeralRegistration("a", "a:1", '2')));
+  map.nodes[0] = {.name = "a"};
+  const Keyring expected_keyring = map.keyring;
+  EXPECT_FALSE(RegisterNodeKey(map, MakeEphemeralRegistration("a", "b:1", '3')));
+  EXPECT_FALSE(RegisterNodeKey(map, MakeEphemeralRegistration("b", "a:1", '4')));
+  EXPECT_EQ(map.keyring, expected_keyring);
+
+  // None of these nodes starts.
+  EXPECT_TRUE(RegisterNodeKey(map, MakeEphemeralRegistration("c", "c:1", '5')));
+  EXPECT_TRUE(RegisterNodeKey(map, MakeEphemeralRegistration("c", "d:1", '6')));
+  EXPECT_TRUE(RegisterNodeKey(map, MakeEphemeralRegistration("d", "d:1", '7')));
+}
+
+TEST(KeyringTest, EphemeralKeyAdmitsNoPermanentNode) {
+  ClusterMap map;
+  ASSERT_TRUE(RegisterNodeKey(map, MakeEphemeralRegistration("a", "a:1", '1')));
+  NodeIdentity identity{.name = "a", .address = "a:1", .link_key = std::string(32, '1')};
+  EXPECT_FALSE(AdmitNodeKey(map.keyring, identity));
+  identity.is_ephemeral = true;
+  EXPECT_TRUE(AdmitNodeKey(map.keyring, identity));
 }
 
 // An open bug: a token names no node, so a re-imaged machine sends the same request.
