@@ -140,14 +140,21 @@ def test_server_changes_nothing_for_former_holder(cluster):
         assert server.read_result() == "EIO"
 
 
-@pytest.mark.xfail(reason="nothing in /proc links the orphan to the holder", raises=AssertionError)
-def test_orphan_without_descriptor_changes_nothing(cluster):
+@pytest.mark.parametrize("end_locks", [fence_node, restart_killed_node])
+@pytest.mark.parametrize("script", [
+    pytest.param(f"flock 9; ( (exec 9>&-; {MAKE_DIRECTORIES}) <&8 &) | cat", id="after_grant"),
+    pytest.param(f"flock 9; (exec 9>&- 7> other.lock; flock 7; exec 7>&-; ( ({MAKE_DIRECTORIES})"
+                 " <&8 &) | cat)", id="of_child_that_has_locked"),
+    pytest.param(f"( (exec 9>&-; {MAKE_DIRECTORIES}) <&8 &) | (read line; flock 9; echo; cat)",
+                 id="before_grant", marks=pytest.mark.xfail(
+                     reason="the orphan has no tag", raises=AssertionError, strict=True))])
+def test_orphan_without_descriptor_changes_nothing(cluster, end_locks, script):
     mount = cluster.mounts[HOLDER_NODE]
-    script = f"exec 9> job.lock 8<&0; flock 9; ( (exec 9>&-; {MAKE_DIRECTORIES}) <&8 &) | cat"
-    with subprocess.Popen(["sh", "-c", script], cwd=mount, stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE, text=True) as shell:
+    with subprocess.Popen(["sh", "-c", f"exec 9> job.lock 8<&0; {script}"], cwd=mount,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as shell:
         shell.stdout.readline()
-        restart_killed_node(cluster)
+        assert can_make_directory(shell, mount / "before")
+        end_locks(cluster)
         assert not can_make_directory(shell, mount / "after")
 
 

@@ -1,12 +1,14 @@
 """With the files of packaging/gateways, NFS and SMB clients see a peer's changes at once."""
 
+import contextlib
+import errno
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from local_cluster import wait_until
-from posix_support import requires_root
+from posix_support import get_errno, requires_root
 
 pytestmark = requires_root
 
@@ -53,8 +55,7 @@ subprocess.run(["smbstatus", "--configfile=/config/smb.conf", "--locks"], check=
 """
 
 
-# Each client writes one half of the file "frame" before a line of input, and one half after it.
-NFS_WRITER_SCRIPT = """
+NFS_CONNECTION_SCRIPT = """
 import ctypes, os, sys
 library = ctypes.CDLL("libnfs.so.13")
 library.nfs_init_context.restype = ctypes.c_void_p
@@ -62,8 +63,22 @@ library.nfs_get_error.restype = ctypes.c_char_p
 context, handle = ctypes.c_void_p(library.nfs_init_context()), ctypes.c_void_p()
 def call_function(name, *arguments):
     assert getattr(library, name)(context, *arguments) >= 0, library.nfs_get_error(context)
+library.nfs4_set_client_name(context, os.urandom(8).hex().encode())
 call_function("nfs_set_version", int(sys.argv[1]))
 call_function("nfs_mount", b"127.0.0.1", b"/farm")
+"""
+
+# Creates and locks the file "locked", and after a line of input prints the result of a write to it.
+NFS_LOCKER_SCRIPT = NFS_CONNECTION_SCRIPT + """
+call_function("nfs_create", b"/locked", os.O_RDWR, 0o666, ctypes.byref(handle))
+NFS4_F_TLOCK = 1
+call_function("nfs_lockf", handle, NFS4_F_TLOCK, ctypes.c_uint64(1))
+input("locked\\n")
+print(library.nfs_pwrite(context, handle, ctypes.c_uint64(0), ctypes.c_uint64(3), b"new"))
+"""
+
+# Each client writes one half of the file "frame" before a line of input, and one half after it.
+NFS_WRITER_SCRIPT = NFS_CONNECTION_SCRIPT + """
 call_function("nfs_open", b"/frame", os.O_RDWR, ctypes.byref(handle))
 call_function("nfs_pwrite", handle, ctypes.c_uint64(0), ctypes.c_uint64(6), b"before")
 input("written\\n")
@@ -134,7 +149,37 @@ def verify_changes_are_visible(peer_mount, read_file, list_directory):
         assert read_file(f"frame.{index}") == content
 
 
-def verify_writer_continues_after_restart(cluster, gateway, *arguments):
+def get_nfs_url(version, name=""):
+    return f"nfs://127.0.0.1/farm{name}?version={version}"
+
+
+def start_ganesha(gateway, version):
+    # The grace period would delay the first open by 90 s.
+    gateway.start_server("echo 'NFSv4 { Graceless = true; }' >> /config/ganesha.conf;"
+                         "rpcbind; exec ganesha.nfsd -F -f /config/ganesha.conf -L STDERR",
+                         ["nfs-ls", get_nfs_url(version)])
+
+
+def save_script(gateway, url):
+    gateway.run_command("sh", "-ec", 'echo "#!/bin/sh" > /tmp/script; nfs-cp /tmp/script "$0"', url)
+
+
+def restart_node(cluster):
+    cluster.restart_node(0)
+
+
+def fence_node(cluster):
+    with cluster.keep_nodes_paused(0):
+        wait_until(lambda: cluster.get_node_statuses(1)[0]["state"] == "down")
+    cluster.wait_for_recovery()
+
+
+def crash_node(cluster):
+    cluster.kill_nodes(0)
+    cluster.start_node(0)
+
+
+def verify_writer_continues(cluster, gateway, *arguments, interrupt=restart_node):
     path = cluster.mounts[1] / "frame"
     path.touch()
     path.chmod(0o666)
@@ -142,7 +187,7 @@ def verify_writer_continues_after_restart(cluster, gateway, *arguments):
     with subprocess.Popen(gateway.make_command("/usr/bin/python3", "-c", *arguments),
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
         assert client.stdout.readline() == b"written\n"
-        cluster.restart_node(0)
+        interrupt(cluster)
         client.communicate(b"\n", timeout=60)
     assert (client.returncode, path.read_text()) == (0, "beforeafter")
 
@@ -150,16 +195,46 @@ def verify_writer_continues_after_restart(cluster, gateway, *arguments):
 @pytest.mark.parametrize("version", [3, 4])
 def test_nfs_client_sees_changes_of_peer(cluster, gateway, version):
     def get_url(name=""):
-        return f"nfs://127.0.0.1/farm{name}?version={version}"
+        return get_nfs_url(version, name)
 
-    # The grace period would delay the first open by 90 s.
-    gateway.start_server("echo 'NFSv4 { Graceless = true; }' >> /config/ganesha.conf;"
-                         "rpcbind; exec ganesha.nfsd -F -f /config/ganesha.conf -L STDERR",
-                         ["nfs-ls", get_url()])
+    start_ganesha(gateway, version)
     verify_changes_are_visible(
         cluster.mounts[1], lambda name: gateway.run_command("nfs-cat", get_url(f"/{name}")).stdout,
         lambda: gateway.run_command("nfs-ls", get_url()).stdout)
-    verify_writer_continues_after_restart(cluster, gateway, NFS_WRITER_SCRIPT, str(version))
+    verify_writer_continues(cluster, gateway, NFS_WRITER_SCRIPT, str(version))
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_peer_runs_program_that_nfs_client_has_saved(cluster, gateway, version):
+    cluster.mounts[0].chmod(0o777)
+    start_ganesha(gateway, version)
+    save_script(gateway, get_nfs_url(version, "/program"))
+    program = cluster.mounts[1] / "program"
+    program.chmod(0o755)
+    wait_until(lambda: get_errno(subprocess.check_call, [program]) != errno.ETXTBSY)
+    subprocess.check_call([program])
+
+
+@pytest.mark.parametrize("end_lock", [fence_node, crash_node])
+def test_lost_lock_of_nfs_client_fails_only_its_file(create_cluster, local_directory, end_lock):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})  # No delay ends the mount.
+    peer = cluster.mounts[1]
+    peer.chmod(0o777)
+    with contextlib.closing(Gateway(local_directory, cluster.mounts[0])) as gateway:
+        start_ganesha(gateway, 4)
+        with subprocess.Popen(
+                gateway.make_command("/usr/bin/python3", "-c", NFS_LOCKER_SCRIPT, "4"),
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+            assert holder.stdout.readline() == b"locked\n"
+            assert (peer / "locked").read_bytes() == b""  # Commits its creation.
+            if end_lock is fence_node:
+                verify_writer_continues(cluster, gateway, NFS_WRITER_SCRIPT, "4",
+                                        interrupt=end_lock)
+            else:
+                end_lock(cluster)
+            save_script(gateway, get_nfs_url(4, "/new"))
+            assert int(holder.communicate(b"\n", timeout=60)[0]) < 0
+    assert ((peer / "new").read_text(), (peer / "locked").read_text()) == ("#!/bin/sh\n", "")
 
 
 def test_smb_client_sees_changes_of_peer_and_gets_no_oplock(cluster, gateway):
@@ -173,4 +248,4 @@ def test_smb_client_sees_changes_of_peer_and_gets_no_oplock(cluster, gateway):
     open_files = gateway.run_command("/usr/bin/python3", "-c", OPLOCK_SCRIPT).stdout
     (row,) = (line.split() for line in open_files.splitlines() if "frame.1" in line)
     assert row[row.index("/farm") - 1] == "NONE"
-    verify_writer_continues_after_restart(cluster, gateway, SMB_WRITER_SCRIPT)
+    verify_writer_continues(cluster, gateway, SMB_WRITER_SCRIPT)

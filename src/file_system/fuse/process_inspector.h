@@ -39,6 +39,7 @@ struct FileUsers {
   // Threads that have since taken an exclusive flock on the file. A mapping that kept an earlier
   // lock would have blocked that, so the mappings of their processes do not count.
   std::vector<ThreadId> relocker_ids;
+  bool is_gateway = false;  // See ProcessInspector::IsGateway.
 };
 
 // How the sender of a FLUSH is exiting. kNone includes an exit with status 0.
@@ -80,6 +81,11 @@ class ProcessInspector {
   // Returns the id of the thread's process, followed by those of its ancestors. Returns none once
   // the thread has been reaped.
   virtual Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) = 0;
+  // From now on, ListAncestors has this process also for its new descendants that become orphans.
+  virtual void TagLockHolder(ThreadId process_id) = 0;
+  // Whether the process is a file server for many clients. Its requests do not show the
+  // client, so the loss of one client's lock fails only the locked file.
+  virtual bool IsGateway(ThreadId process_id) const = 0;
 
   // Converts the `pid` of a request.
   virtual ThreadId GetThreadId(uint32_t pid) const = 0;

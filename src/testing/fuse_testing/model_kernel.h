@@ -150,6 +150,8 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) override {
     co_return std::vector{thread_id};
   }
+  void TagLockHolder(ThreadId /*process_id*/) override {}
+  bool IsGateway(ThreadId /*process_id*/) const override { return false; }
   ThreadId FindProcessId(ThreadId thread_id) const override { return thread_id; }
   bool IsThreadExiting(uint32_t /*pid*/) const override { return false; }
   bool IsThreadOfProcess(uint32_t pid, uint32_t process_id) const override {

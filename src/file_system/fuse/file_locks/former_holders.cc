@@ -28,11 +28,12 @@ void FormerHolders::LoadLostLocks(LockHolderStore& store, uint64_t device,
     std::erase(InsertLostLock(slot, std::nullopt).holders.process_ids, ThreadId::kInvisible);
   }
   EraseLostLocks([device](const LostLock& lock) {
-    return !lock.holders.handle && lock.holders.file.device == device;
+    return lock.holders.is_gateway || (!lock.holders.handle && lock.holders.file.device == device);
   });
 }
 
 void FormerHolders::AddLostLock(size_t slot, fs::HandleId handle, uint64_t owner) {
+  if (store_->GetRecord(slot).IsOfGateway()) return store_->FreeSlot(slot);
   InsertLostLock(slot, handle).owner = owner;
 }
 

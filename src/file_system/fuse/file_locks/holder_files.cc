@@ -37,6 +37,7 @@ Task<UsersByInode> FindUsers(HandlerContext& context, const FileWriters& writers
 Task<std::set<ThreadId>> FindHolders(ProcessInspector& processes,
                                      std::vector<std::shared_ptr<LockProcesses>> locks,
                                      std::vector<ThreadId> candidate_ids) {
+  std::erase_if(locks, [](const auto& lock) { return lock->users.is_gateway; });
   std::vector<FileUsers> users;
   for (const std::shared_ptr<LockProcesses>& lock : locks) {
     users.emplace_back(lock->users).includes_exited = true;

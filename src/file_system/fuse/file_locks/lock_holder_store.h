@@ -13,6 +13,7 @@ struct LockHolderRecord {
   // The access mode of the description. Earlier releases set neither.
   static constexpr uint64_t kReadableBit = 4;
   static constexpr uint64_t kWritableBit = 8;
+  static constexpr uint64_t kGatewayBit = 16;  // Independent of the others.
 
   // The processes that are known to have had the open file description `handle`.
   FileUsers GetUsers(std::optional<fs::HandleId> handle) const {
@@ -22,8 +23,10 @@ struct LockHolderRecord {
             .may_be_inherited = handle || flags != 0,
             .handle = handle,
             .is_readable = (flags & kReadableBit) != 0,
-            .is_writable = (flags & kWritableBit) != 0};
+            .is_writable = (flags & kWritableBit) != 0,
+            .is_gateway = IsOfGateway()};
   }
+  bool IsOfGateway() const { return (flags & kGatewayBit) != 0; }
 
   fs::InodeNumber inode = 0;  // 0 in a free slot.
   FileIdentity file;

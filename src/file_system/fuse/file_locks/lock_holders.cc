@@ -49,6 +49,12 @@ void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
     record.flags = GetInheritableFlags(file) | (earlier_flags & LockHolderRecord::kOnlyFlockBit);
     former_holders_.RecordFlock(file.inode, record.locker_id);
   }
+  if (held ? held->users.is_gateway : context_.processes.IsGateway(record.locker_id)) {
+    record.flags |= LockHolderRecord::kGatewayBit;
+  } else {
+    context_.processes.TagLockHolder(record.locker_id);
+    if (record.opener_id != record.locker_id) context_.processes.TagLockHolder(record.opener_id);
+  }
   if (!held) {
     held = std::make_shared<HeldLock>();
     held->slot = store_->AllocateSlot();

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "fuse_linux/mounts/mount_table.h"
+#include "fuse_linux/procfs/holder_tag.h"
 #include "fuse_linux/procfs/mapped_buffers.h"
 #include "fuse_linux/procfs/priority_inheritance.h"
 #include "fuse_linux/procfs/proc_parsers.h"
@@ -198,6 +199,12 @@ Task<std::vector<ThreadId>> LinuxProcessInspector::SelectKilledThreads(
     std::ranges::copy_if(thread_ids, std::back_inserter(killed_ids), IsThreadBeingKilled);
     return killed_ids;
   });
+}
+
+void LinuxProcessInspector::TagLockHolder(ThreadId process_id) { fuse::TagLockHolder(process_id); }
+
+bool LinuxProcessInspector::IsGateway(ThreadId process_id) const {
+  return fuse::IsGateway(process_id);
 }
 
 ThreadId LinuxProcessInspector::FindProcessId(ThreadId thread_id) const {

@@ -39,18 +39,24 @@ std::optional<ThreadStat> ParseThreadStat(std::string_view text) {
   // Field numbers of proc_pid_stat(5), and the kernel's PF_EXITING.
   constexpr int kNameField = 2;
   constexpr int kFlagsField = 9;
+  constexpr int kStartTimeField = 22;
   constexpr int kExitCodeField = 52;
   constexpr uint64_t kExitingFlag = 0x4;
   // The name can have spaces and parentheses.
   std::istringstream fields{std::string(text.substr(text.rfind(')') + 1))};
   std::string ignored;
   uint64_t flags = 0;
+  uint64_t start_ticks = 0;
   int exit_code = 0;
   for (int number = kNameField + 1; number < kFlagsField; ++number) fields >> ignored;
   fields >> flags;
-  for (int number = kFlagsField + 1; number < kExitCodeField; ++number) fields >> ignored;
+  for (int number = kFlagsField + 1; number < kStartTimeField; ++number) fields >> ignored;
+  fields >> start_ticks;
+  for (int number = kStartTimeField + 1; number < kExitCodeField; ++number) fields >> ignored;
   if (!(fields >> exit_code)) return std::nullopt;
-  return ThreadStat{.is_exiting = (flags & kExitingFlag) != 0, .exit_code = exit_code};
+  return ThreadStat{.is_exiting = (flags & kExitingFlag) != 0,
+                    .exit_code = exit_code,
+                    .start_ticks = start_ticks};
 }
 
 // Each line is "BEGIN-END rw-s OFFSET MAJOR:MINOR INODE PATH".

@@ -34,7 +34,8 @@ class ThreadStatus {
 // The file "stat".
 struct ThreadStat {
   bool is_exiting = false;
-  int exit_code = 0;  // As from waitpid(2).
+  int exit_code = 0;         // As from waitpid(2).
+  uint64_t start_ticks = 0;  // Since the boot, in units of _SC_CLK_TCK.
 };
 // Returns nullopt if `text` is incomplete.
 std::optional<ThreadStat> ParseThreadStat(std::string_view text);

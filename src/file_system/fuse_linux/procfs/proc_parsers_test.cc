@@ -48,7 +48,7 @@ TEST(ProcParsersTest, ThreadNameIsNotTakenForFields) {
     EXPECT_EQ(ThreadStatus(status).GetState(), 'R');
     EXPECT_TRUE(ThreadStatus(status).HasAddressSpace());
     EXPECT_THAT(ParseThreadStat(ReadThreadFile(GetOwnThreadId(), "stat")),
-                Optional(FieldsAre(false, 0)));
+                Optional(FieldsAre(false, 0, testing::Gt(0))));
     EXPECT_THAT(ListThreads(static_cast<ThreadId>(getpid())), Contains(GetOwnThreadId()));
   }).join();
 }

@@ -16,6 +16,7 @@
 #include <sstream>
 
 #include "fuse_linux/procfs/blocked_call.h"
+#include "fuse_linux/procfs/holder_tag.h"
 #include "fuse_linux/procfs/proc_parsers.h"
 #include "fuse_linux/procfs/proc_reader.h"
 #include "real_runtime/posix.h"
@@ -93,6 +94,26 @@ ThreadId ReadProcessId(ThreadId thread_id) {
   return ThreadId{process_id};
 }
 
+// Starts with the thread's process.
+std::vector<ThreadId> ListParentChain(ThreadId thread_id) {
+  // An ancestor that exits during the walk gives its children another parent.
+  constexpr int kMaxAttemptCount = 3;
+  std::vector<ThreadId> ancestors;
+  ThreadId next_id = thread_id;
+  for (int count = 0; count < kMaxAttemptCount && next_id != ThreadId::kInvisible; ++count) {
+    ancestors.clear();
+    for (next_id = thread_id; next_id != ThreadId::kInvisible;) {
+      const std::string text = ReadThreadFile(next_id, "status");
+      const ThreadStatus status(text);
+      const std::vector<uint32_t> process_id = status.GetNumbers("Tgid");
+      if (process_id.empty()) break;
+      ancestors.push_back(ThreadId{process_id.front()});
+      next_id = ThreadId{status.GetNumbers("PPid").at(0)};
+    }
+  }
+  return ancestors;
+}
+
 }  // namespace
 
 ThreadId FindProcessId(ThreadId thread_id) {
@@ -132,22 +153,20 @@ bool IsThreadBeingKilled(ThreadId thread_id) {
 
 std::vector<ThreadId> ListAncestors(ThreadId thread_id) {
   if (thread_id == ThreadId::kInvisible) return {thread_id};
-  // An ancestor that exits during the walk gives its children another parent.
-  constexpr int kMaxAttemptCount = 3;
-  std::vector<ThreadId> ancestors;
-  ThreadId next_id = thread_id;
-  for (int count = 0; count < kMaxAttemptCount && next_id != ThreadId::kInvisible; ++count) {
-    ancestors.clear();
-    for (next_id = thread_id; next_id != ThreadId::kInvisible;) {
-      const std::string text = ReadThreadFile(next_id, "status");
-      const ThreadStatus status(text);
-      const std::vector<uint32_t> process_id = status.GetNumbers("Tgid");
-      if (process_id.empty()) break;
-      ancestors.push_back(ThreadId{process_id.front()});
-      next_id = ThreadId{status.GetNumbers("PPid").at(0)};
+  std::vector<ThreadId> ancestors = ListParentChain(thread_id);
+  for (size_t index = 0; index < ancestors.size(); ++index) {
+    const std::optional<ThreadId> holder_id = FindTaggedHolder(ancestors[index]);
+    if (!holder_id || std::ranges::count(ancestors, *holder_id) > 0) continue;
+    for (const ThreadId id : ListParentChain(*holder_id)) {
+      if (std::ranges::count(ancestors, id) == 0) ancestors.push_back(id);
     }
   }
   return ancestors;
+}
+
+bool IsGateway(ThreadId process_id) {
+  // Unlike other files, this one waits for no lock that the process can hold in a request.
+  return ReadThreadFile(process_id, "comm") == "ganesha.nfsd\n";
 }
 
 bool HasClosedFiles(ThreadId thread_id) {

@@ -22,6 +22,8 @@ bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(ThreadId thread_id);
 // Implements ProcessInspector::ListAncestors.
 std::vector<ThreadId> ListAncestors(ThreadId thread_id);
+// Implements ProcessInspector::IsGateway. Never blocks.
+bool IsGateway(ThreadId process_id);
 // Whether the thread has exited, or has given up its descriptors in order to exit.
 bool HasClosedFiles(ThreadId thread_id);
 // Returns whether `stack`, the text of /proc/PID/stack, shows a thread that is allocating the inode
