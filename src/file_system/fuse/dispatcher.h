@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "fuse/coherence/open_file_refresher.h"
 #include "fuse/coherence/working_directories.h"
 #include "fuse/handlers/file_handlers.h"
 #include "fuse/handlers/file_lock_handlers.h"
@@ -39,6 +40,7 @@ class RequestDispatcher final : public fs::KernelCache {
   int64_t GetRefusedWritebackCount() const { return files_.GetRefusedWritebackCount(); }
   ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
   LockHolders& GetLockHolders() { return holders_; }
+  OpenFileRefresher& GetRefresher() { return refresher_; }
   void SetPendingMounts(std::shared_ptr<PendingMountTracker> mounts) {
     context_.pending_mounts = std::move(mounts);
   }
@@ -81,6 +83,7 @@ class RequestDispatcher final : public fs::KernelCache {
   void RecordLostLock(fs::InodeNumber inode, bool had_file_lock) override;
   void InvalidateAll() override {
     context_.cache.RevokeAll();
+    refresher_.StartRefreshes();
     working_directories_.RecordLostNameLock(std::nullopt);
   }
   Task<std::vector<fs::InodeNumber>> SelectFormerHolderFiles(
@@ -105,6 +108,7 @@ class RequestDispatcher final : public fs::KernelCache {
   HandleTable handles_{context_};
   LockHolders holders_{context_, handles_};
   WorkingDirectories working_directories_{context_};
+  OpenFileRefresher refresher_{context_};
   WriteOverlay overlay_;
   QueueBarrier& barrier_ = context_.barrier;
   FileHandlers files_{context_, handles_, overlay_, barrier_};

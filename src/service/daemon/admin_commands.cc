@@ -29,6 +29,7 @@ Task<Result<monitor::Json>> Ping(AdminContext context, monitor::Json request) {
   monitor::Json state{{"name", context.node.GetOptions().name},
                       {"has_joined", context.node.GetIncarnation() != nullptr},
                       {"is_ready", context.node.IsReady() && !context.mount.IsRestoringViews() &&
+                                       !context.mount.IsUpdatingCaches() &&
                                        (!context.etcd || context.etcd->IsVoting())},
                       {"is_restoring_mounts", context.mount.IsRestoringViews()},
                       {"controllers", context.node.GetControllers()}};

@@ -138,6 +138,7 @@ fuse::MountOptions NodeMount::MakeOptions(const host::Path& mount_point) const {
           .allows_other_users = config_.allows_other_users,
           .statistics = statistics_,
           .lock_holder_path = config_.runtime_directory / "lock-holders",
+          .lock_name_path = config_.runtime_directory / "lock-names",
           .pending_mount_path = config_.runtime_directory / "pending-mounts",
           .nested_mount_path = config_.runtime_directory / kNestedMountFile,
           .crash = {std::chrono::seconds(config_.crash_timeout_seconds),

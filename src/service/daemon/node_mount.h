@@ -59,6 +59,7 @@ class NodeMount {
   void Disconnect();
   Result<> Unmount();
   bool IsRestoringViews() const { return !mounts_.empty() && mounts_.back()->IsRestoringViews(); }
+  bool IsUpdatingCaches() const { return !mounts_.empty() && mounts_.back()->IsUpdatingCaches(); }
   // Accumulated over all mounts of this process.
   const std::shared_ptr<fuse::RequestStatistics>& GetStatistics() const { return statistics_; }
 

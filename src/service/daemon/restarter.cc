@@ -14,6 +14,7 @@ constexpr Duration kPollInterval = 1ms;
 // Calls continue during each of these.
 constexpr Duration kReplicaTimeout = 10s;
 constexpr Duration kNameExpiryTimeout = 3s;
+constexpr Duration kPageDropTimeout = 30s;
 constexpr Duration kFlushTimeout = 5s;
 
 }  // namespace
@@ -58,12 +59,18 @@ Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path)
     return current != nullptr && current->GetMap().IsRedundant(current->GetNodeId());
   };
   co_await PollUntil(is_redundant, kReplicaTimeout);
+  if (fuse::Mount* const mount = mount_.FindConnectedMount()) mount->StartPageDrops();
   const auto has_no_cached_name = [this] {
     fuse::Mount* const mount = mount_.FindConnectedMount();
     if (mount != nullptr) mount->SetNameCaching(false);
     return mount == nullptr || !mount->HasCachedNames();
   };
   co_await PollUntil(has_no_cached_name, kNameExpiryTimeout);
+  const auto has_dropped_pages = [this] {
+    fuse::Mount* const mount = mount_.FindConnectedMount();
+    return mount == nullptr || !mount->IsDroppingPages();
+  };
+  co_await PollUntil(has_dropped_pages, kPageDropTimeout);
 
   std::optional<std::string> obstacle = "the node is stopping";
   for (int count = 0; count < kMaxAttemptCount && !is_stopping_; ++count) {

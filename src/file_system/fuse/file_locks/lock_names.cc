@@ -4,19 +4,21 @@
 #include <array>
 
 #include "base/bit_mixing.h"
+#include "fuse/handover/saved_state.h"
 
 namespace wutong::fuse {
 namespace {
 
-constexpr size_t kMaxRecentNameCount = 16384;
-// 2 MiB. After a million evicted names, 2% of other removals commit files needlessly.
-constexpr size_t kFilterBitCount = size_t{1} << 24;
+constexpr size_t kMaxRecentNameCount = LockNameRecord::kCapacity / 2;
+constexpr size_t kFilterBitCount = LockNameMemory::kFilterBitCount;
 constexpr size_t kBitsPerName = 4;
 
-std::array<size_t, kBitsPerName> ComputeBitIndexes(fs::InodeNumber directory,
-                                                   const std::string& name, ThreadId process_id) {
-  uint64_t hash =
-      MixBits(EntryKey{FuseNodeId{directory}, name}.ComputeHash()) + std::to_underlying(process_id);
+uint64_t ComputeKey(fs::InodeNumber directory, const std::string& name) {
+  return EntryKey{FuseNodeId{directory}, name}.ComputeHash();
+}
+
+std::array<size_t, kBitsPerName> ComputeBitIndexes(uint64_t key, ThreadId process_id) {
+  uint64_t hash = MixBits(key) + std::to_underlying(process_id);
   std::array<size_t, kBitsPerName> indexes{};
   for (size_t& index : indexes) {
     hash += kGoldenRatio;
@@ -25,12 +27,21 @@ std::array<size_t, kBitsPerName> ComputeBitIndexes(fs::InodeNumber directory,
   return indexes;
 }
 
+void AddNameToFilter(std::span<char> bits, uint64_t key, ThreadId creator_id) {
+  for (const ThreadId process_id : {ThreadId::kInvisible, creator_id}) {
+    for (const size_t index : ComputeBitIndexes(key, process_id)) {
+      char& byte = bits[index / CHAR_BIT];
+      byte = static_cast<char>(byte | (1 << (index % CHAR_BIT)));
+    }
+  }
+}
+
 }  // namespace
 
 void LockNames::RecordExclusiveName(const Request& request, fs::InodeNumber directory,
                                     const std::string& name, fs::InodeNumber inode) {
   RecordRemovedName(directory, name);  // A peer may have removed an earlier one.
-  InsertCreation({directory, name},
+  InsertCreation(ComputeKey(directory, name),
                  {.inode = inode,
                   .time = request.start_time,
                   .process_id = context_.processes.FindProcessId(request.call->thread_id),
@@ -39,24 +50,24 @@ void LockNames::RecordExclusiveName(const Request& request, fs::InodeNumber dire
 
 void LockNames::RecordRenamedName(const Request& request, fs::InodeNumber directory,
                                   const std::string& name, fs::InodeNumber inode) {
-  std::optional<Creation> creation = ExtractCreation({directory, name});
+  std::optional<Creation> creation = ExtractCreation(ComputeKey(directory, name));
   if (!creation) {
     creation = {.time = request.start_time,
                 .process_id = context_.processes.FindProcessId(request.call->thread_id)};
   }
   creation->inode = inode;
-  InsertCreation({directory, name}, *creation);
+  InsertCreation(ComputeKey(directory, name), *creation);
 }
 
 void LockNames::RecordRemovedName(fs::InodeNumber directory, const std::string& name) {
-  std::ignore = ExtractCreation({directory, name});
+  std::ignore = ExtractCreation(ComputeKey(directory, name));
 }
 
 Task<> LockNames::CommitBeforeRemoval(Removal removal) {
   TimePoint time = TimePoint::max();
   std::set<ThreadId> holder_ids;
-  for (std::string& name : removal.names) {
-    for (const Creation& creation : FindCreations({removal.directory, std::move(name)})) {
+  for (const std::string& name : removal.names) {
+    for (const Creation& creation : FindCreations(ComputeKey(removal.directory, name))) {
       time = std::min(time, creation.time);
       holder_ids.insert(creation.process_id);
     }
@@ -99,51 +110,116 @@ Task<> LockNames::CommitBeforeRemovalByPeer(fs::InodeNumber inode) {
   std::ignore = co_await guarded_writes_.CommitFiles(std::move(inodes));
 }
 
+// Every write of this process follows these creations, so they need no time.
+void LockNames::AttachMemory(std::shared_ptr<LockNameMemory> memory, bool is_new_mount) {
+  CHECK(recent_names_.empty() && older_names_.empty());
+  memory->names.slot_count = std::min<size_t>(memory->names.slot_count, LockNameRecord::kCapacity);
+  SharedTable records(memory->names);
+  for (const LockNameRecord& record : memory->names.ListRecords()) {
+    InsertCreation(record.key, {.inode = record.inode, .process_id = record.process_id});
+  }
+  if (memory->has_evicted_names) {
+    evicted_bits_.assign(memory->evicted_bits.begin(), memory->evicted_bits.end());
+  }
+  if (is_new_mount) memory->has_unknown_names = false;
+  has_unknown_names_ = memory->has_unknown_names;
+  has_loaded_names_ = std::exchange(memory->is_initialized, true);
+  records_ = std::move(records);
+  memory_ = std::move(memory);
+}
+
+void LockNames::DetachMemory() {
+  records_ = {};
+  memory_.reset();
+}
+
+// The filter serves a program that cannot read the memory, such as release 0.3.0.
+SavedLockNames LockNames::SaveState() const {
+  SavedLockNames saved{.evicted_bits = evicted_bits_, .is_stored = memory_ != nullptr};
+  for (const std::map<Key, Creation>* names : {&older_names_, &recent_names_}) {
+    for (const auto& [key, creation] : *names) {
+      saved.evicted_bits.resize(kFilterBitCount / CHAR_BIT);
+      AddNameToFilter(saved.evicted_bits, key, creation.process_id);
+    }
+  }
+  return saved;
+}
+
+void LockNames::RestoreState(const SavedLockNames& saved) {
+  if (saved.is_stored && has_loaded_names_) return;
+  AddEvictedBits(saved.evicted_bits);
+  for (const SavedLockNames::Name& name : saved.names) {
+    RecordRemovedName(name.directory, name.name);
+    InsertCreation(ComputeKey(name.directory, name.name),
+                   {.inode = name.inode, .process_id = name.process_id});
+  }
+}
+
+void LockNames::RecordCrash(bool has_stored_names) {
+  if (has_stored_names && has_loaded_names_) return;
+  has_unknown_names_ = true;
+  if (memory_) memory_->has_unknown_names = true;
+}
+
+void LockNames::AddEvictedBits(std::string_view bits) {
+  if (bits.size() != kFilterBitCount / CHAR_BIT) return;
+  evicted_bits_.resize(bits.size());
+  std::ranges::transform(evicted_bits_, bits, evicted_bits_.begin(), std::bit_or());
+  if (!memory_) return;
+  memory_->has_evicted_names = true;
+  std::ranges::copy(evicted_bits_, memory_->evicted_bits.begin());
+}
+
 void LockNames::InsertCreation(Key key, const Creation& creation) {
   if (recent_names_.size() == kMaxRecentNameCount) {
     for (const auto& [old_key, old] :
          std::exchange(older_names_, std::exchange(recent_names_, {}))) {
-      evicted_bits_.resize(kFilterBitCount);
+      evicted_bits_.resize(kFilterBitCount / CHAR_BIT);
       if (old.inode != 0) creations_by_inode_.erase(creations_by_inode_.find(old));
-      for (const ThreadId process_id : {ThreadId::kInvisible, old.process_id}) {
-        for (const size_t index : ComputeBitIndexes(old_key.first, old_key.second, process_id)) {
-          evicted_bits_[index] = true;
-        }
-      }
+      AddNameToFilter(evicted_bits_, old_key, old.process_id);
+      if (!memory_) continue;
+      memory_->has_evicted_names = true;
+      AddNameToFilter(memory_->evicted_bits, old_key, old.process_id);
+      records_.EraseRecord(old_key);
     }
   }
   if (creation.inode != 0) creations_by_inode_.insert(creation);
-  recent_names_.emplace(std::move(key), creation);
+  recent_names_.emplace(key, creation);
+  records_.StoreRecord({key, creation.inode, creation.process_id});
 }
 
-std::optional<LockNames::Creation> LockNames::ExtractCreation(const Key& key) {
+std::optional<LockNames::Creation> LockNames::ExtractCreation(Key key) {
   auto entry = recent_names_.extract(key);
   if (!entry) entry = older_names_.extract(key);
   if (!entry) return std::nullopt;
+  records_.EraseRecord(key);
   const Creation& creation = entry.mapped();
   if (creation.inode != 0) creations_by_inode_.erase(creations_by_inode_.find(creation));
   return creation;
 }
 
-std::vector<LockNames::Creation> LockNames::FindCreations(const Key& key) const {
+std::vector<LockNames::Creation> LockNames::FindCreations(Key key) const {
   std::vector<Creation> creations;
   for (const std::map<Key, Creation>* names : {&recent_names_, &older_names_}) {
     if (const auto found = names->find(key); found != names->end()) creations = {found->second};
   }
   // A rename can have refreshed an evicted name.
   const bool is_exclusive = !creations.empty() && creations.front().is_exclusive;
-  if (is_exclusive || !MayBeEvicted(key, ThreadId::kInvisible)) return creations;
-  creations.emplace_back();
+  if (is_exclusive) return creations;
+  const bool may_be_evicted = MayBeEvicted(key, ThreadId::kInvisible);
+  if (may_be_evicted || has_unknown_names_) creations.emplace_back();
+  if (!may_be_evicted) return creations;
   for (const ThreadId process_id : writers_.ListProcesses()) {
     if (MayBeEvicted(key, process_id)) creations.push_back({.process_id = process_id});
   }
   return creations;
 }
 
-bool LockNames::MayBeEvicted(const Key& key, ThreadId process_id) const {
+bool LockNames::MayBeEvicted(Key key, ThreadId process_id) const {
   return !evicted_bits_.empty() &&
-         std::ranges::all_of(ComputeBitIndexes(key.first, key.second, process_id),
-                             [this](size_t index) { return evicted_bits_[index]; });
+         std::ranges::all_of(ComputeBitIndexes(key, process_id), [this](size_t index) {
+           return ((evicted_bits_[index / CHAR_BIT] >> (index % CHAR_BIT)) & 1) != 0;
+         });
 }
 
 }  // namespace wutong::fuse

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/file_locks/guarded_writes.h"
+#include "fuse/file_locks/lock_name_memory.h"
 
 namespace wutong::fuse {
 
@@ -33,11 +34,17 @@ class LockNames {
   // Implements KernelCache::PrepareRemovalByPeer.
   Task<> CommitBeforeRemovalByPeer(fs::InodeNumber inode);
 
+  // Call it first. Loads the names of the node's earlier processes and mounts, whose creators may
+  // still hold them, and stores each change in `memory` until DetachMemory.
+  void AttachMemory(std::shared_ptr<LockNameMemory> memory, bool is_new_mount);
+  void DetachMemory();
   SavedLockNames SaveState() const;
+  // Both add what the previous process has not stored in the memory.
   void RestoreState(const SavedLockNames& saved);
+  void RecordCrash(bool has_stored_names);
 
  private:
-  using Key = std::pair<fs::InodeNumber, std::string>;  // The directory and the name.
+  using Key = uint64_t;  // LockNameRecord::key.
   struct Creation {
     fs::InodeNumber inode = 0;  // 0 if unknown.
     TimePoint time = TimePoint::min();
@@ -47,10 +54,11 @@ class LockNames {
   };
 
   void InsertCreation(Key key, const Creation& creation);
-  std::optional<Creation> ExtractCreation(const Key& key);
+  std::optional<Creation> ExtractCreation(Key key);
   // For an evicted name, the result has the earliest time, and can include false positives.
-  std::vector<Creation> FindCreations(const Key& key) const;
-  bool MayBeEvicted(const Key& key, ThreadId process_id) const;
+  std::vector<Creation> FindCreations(Key key) const;
+  bool MayBeEvicted(Key key, ThreadId process_id) const;
+  void AddEvictedBits(std::string_view bits);
 
   HandlerContext& context_;
   const FileWriters& writers_;
@@ -60,7 +68,12 @@ class LockNames {
   std::map<Key, Creation> older_names_;
   std::multiset<Creation> creations_by_inode_;  // Those that have an inode.
   // A Bloom filter. It has each evicted name with its creator, and with ThreadId::kInvisible.
-  std::vector<bool> evicted_bits_;
+  std::string evicted_bits_;  // As in LockNameMemory, or empty.
+  // A process of this mount has crashed without storing its names, so any name may be a lock.
+  bool has_unknown_names_ = false;
+  bool has_loaded_names_ = false;  // An earlier process has used `memory_`.
+  std::shared_ptr<LockNameMemory> memory_;
+  SharedTable<LockNameRecord> records_;
 };
 
 }  // namespace wutong::fuse

@@ -1,5 +1,7 @@
 #include "fuse/handover/request_drain.h"
 
+#include "fuse/pages/mapped_stores.h"
+
 namespace wutong::fuse {
 namespace {
 
@@ -49,6 +51,12 @@ void RequestDrain::HandleMessage(DeviceMessage message) {
   }
 }
 
+void RequestDrain::StartPageDrops() {
+  for (const InodePointer& record : ListFilesWithPages()) {
+    page_drops_.Spawn(context_.cache.DropAllPages(record));
+  }
+}
+
 std::optional<std::string> RequestDrain::AdvanceDrain(bool has_busy_worker) {
   is_deferring_ = true;
   dispatcher_.WithdrawLockWaits(std::bind_front(&RequestDrain::DeferLockWait, this));
@@ -57,7 +65,9 @@ std::optional<std::string> RequestDrain::AdvanceDrain(bool has_busy_worker) {
     round_time_.reset();
     return EndGrants();
   }
-  DispatchDeferred(std::bind_front(&RequestDrain::MustDispatch, this));
+  DispatchDeferred([this](const DeviceMessage& message) {
+    return MustDispatch(message) || MayBlockPageDrop(message);
+  });
   const TimePoint now = context_.loop.GetTime();
   if (!round_time_) round_time_ = now + (kRoundIntervalStep * (round_count_ + 1));
   if (now >= *round_time_) {
@@ -72,6 +82,7 @@ void RequestDrain::ResumeRequests() {
   is_deferring_ = false;
   DispatchDeferred([](const DeviceMessage&) { return true; });
   dropped_nodes_.clear();
+  skipped_uniques_.clear();
   round_time_.reset();
   round_count_ = 0;
 }
@@ -79,6 +90,12 @@ void RequestDrain::ResumeRequests() {
 bool RequestDrain::MustDispatch(const DeviceMessage& message) const {
   return IsWriteBack(message) ||
          (message.header.opcode == FUSE_WRITE && context_.appends.IsEnding(message.header.nodeid));
+}
+
+// A round would let every reader continue, and each could then block one of the next drops.
+bool RequestDrain::MayBlockPageDrop(const DeviceMessage& message) const {
+  return running_drop_counts_.contains(FuseNodeId{message.header.nodeid}) &&
+         FindLockedPages(message) && !skipped_uniques_.contains(message.header.unique);
 }
 
 void RequestDrain::DispatchMessage(DeviceMessage message) {
@@ -117,32 +134,55 @@ std::optional<std::string> RequestDrain::FindBlockedWork(bool has_busy_worker) {
   if (context_.policy.lookups.HasRetryInProgress() || context_.policy.lookups.HasRecentMoves()) {
     return "the kernel is repeating a call, or moving a directory";
   }
-  if (has_busy_worker || context_.checksums.IsEvicting() || DropMappedPages()) {
+  if (has_busy_worker || context_.checksums.IsEvicting() || DropRemainingPages()) {
     return "mapped pages are not written back, or the kernel's caches are being updated";
   }
   return std::nullopt;
 }
 
-// A store into a remaining page would need no request, and syncfs(2) would not wait for it.
-bool RequestDrain::DropMappedPages() {
+std::vector<InodePointer> RequestDrain::ListFilesWithPages() const {
+  std::vector<InodePointer> records = context_.policy.inodes.ListRecords();
+  std::erase_if(records, [this](const InodePointer& record) {
+    return !MayHaveMappedStores(context_, *record) &&
+           !(record->HasReadableHandle() && record->HasPages());
+  });
+  return records;
+}
+
+// A remaining page needs no request. So a mapping or splice(2) would read it after a peer's write,
+// and syncfs(2) would not wait for a store into it.
+bool RequestDrain::DropRemainingPages() {
   bool has_started = false;
-  for (const FuseNodeId node : dispatcher_.ListMappedFiles()) {
+  for (const InodePointer& record : ListFilesWithPages()) {
+    const FuseNodeId node = record->GetNode();
     if (!dropped_nodes_.insert(node).second) continue;
     has_started = true;
     std::set<std::pair<uint64_t, uint64_t>> locked_ranges;
     for (const DeviceMessage& message : deferred_) {
       if (FuseNodeId{message.header.nodeid} != node) continue;
-      if (const auto range = FindLockedPages(message)) locked_ranges.insert(*range);
+      if (const auto range = FindLockedPages(message)) {
+        locked_ranges.insert(*range);
+        skipped_uniques_.insert(message.header.unique);
+      }
     }
-    const InodePointer record = context_.policy.inodes.FindRecord(node);
     uint64_t offset = 0;
     for (const auto& [first, end] : locked_ranges) {
-      if (offset < first) context_.cache.DropWrittenPages(record, offset, first - offset);
+      if (offset < first) page_drops_.Spawn(DropPages(record, offset, first - offset));
       offset = std::max(offset, end);
     }
-    context_.cache.DropWrittenPages(record, offset, /*size=*/0);
+    page_drops_.Spawn(DropPages(record, offset, /*size=*/0));
   }
   return has_started;
+}
+
+Task<> RequestDrain::DropPages(InodePointer record, uint64_t offset, uint64_t size) {
+  const FuseNodeId node = record->GetNode();
+  const bool includes_all_pages = offset == 0 && size == 0;
+  ++running_drop_counts_[node];
+  record->BeginPageDrop(includes_all_pages);
+  co_await context_.kernel.DropPages(node, offset, size);
+  record->EndPageDrop(includes_all_pages);
+  if (--running_drop_counts_.at(node) == 0) running_drop_counts_.erase(node);
 }
 
 std::optional<std::string> RequestDrain::EndGrants() {

@@ -1,6 +1,4 @@
 // Converts the handlers to and from saved_state.h.
-#include <climits>
-
 #include "fuse/dispatcher.h"
 #include "fuse/handover/saved_state.h"
 
@@ -179,32 +177,6 @@ void FormerHolders::RestoreLostLocks(LockHolderStore& store,
     lock.owner = saved_lock.owner;
     lock.holders.process_ids = saved_lock.process_ids;
     lock.holders.relocker_ids = saved_lock.relocker_ids;
-  }
-}
-
-SavedLockNames LockNames::SaveState() const {
-  SavedLockNames saved{.evicted_bits = std::string(evicted_bits_.size() / CHAR_BIT, '\0')};
-  for (const std::map<Key, Creation>* names : {&older_names_, &recent_names_}) {
-    for (const auto& [key, creation] : *names) {
-      saved.names.emplace_back(key.first, key.second, creation.inode, creation.process_id);
-    }
-  }
-  for (size_t index = 0; index < evicted_bits_.size(); ++index) {
-    char& byte = saved.evicted_bits[index / CHAR_BIT];
-    if (evicted_bits_[index]) byte = static_cast<char>(byte | (1 << (index % CHAR_BIT)));
-  }
-  return saved;
-}
-
-// Every write of this process follows these creations, so they need no time.
-void LockNames::RestoreState(const SavedLockNames& saved) {
-  evicted_bits_.resize(saved.evicted_bits.size() * CHAR_BIT);
-  for (size_t index = 0; index < evicted_bits_.size(); ++index) {
-    evicted_bits_[index] = ((saved.evicted_bits[index / CHAR_BIT] >> (index % CHAR_BIT)) & 1) != 0;
-  }
-  for (const SavedLockNames::Name& name : saved.names) {
-    InsertCreation({name.directory, name.name},
-                   {.inode = name.inode, .process_id = name.process_id});
   }
 }
 

@@ -144,6 +144,8 @@ struct SavedLostLock {
 };
 
 struct SavedLockNames {
+  static constexpr size_t kBaseFieldCount = 2;
+
   struct Name {
     fs::InodeNumber directory = 0;
     std::string name;
@@ -153,6 +155,7 @@ struct SavedLockNames {
 
   std::vector<Name> names;   // The older ones first.
   std::string evicted_bits;  // Eight per byte, from the lowest.
+  bool is_stored = false;    // The process has kept its names in the LockNameMemory.
 };
 
 struct SavedHandlers {

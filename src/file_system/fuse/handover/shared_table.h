@@ -31,7 +31,14 @@ template <typename Record>
 class SharedTable {
  public:
   SharedTable() = default;
-  explicit SharedTable(SharedSlots<Record>& slots) : slots_(&slots) {}
+  // Keeps the records of an earlier writer.
+  explicit SharedTable(SharedSlots<Record>& slots) : slots_(&slots) {
+    for (Record& record : std::span(slots.records).first(slots.slot_count)) {
+      if (record.key != 0 && records_.emplace(record.key, &record).second) continue;
+      record.key = 0;
+      free_records_.push_back(&record);
+    }
+  }
 
   // Returns null if there is none.
   Record* FindRecord(uint64_t key) {

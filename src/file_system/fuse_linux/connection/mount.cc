@@ -9,6 +9,7 @@
 #include "fuse/handover/request_drain.h"
 #include "fuse_linux/connection/linux_kernel.h"
 #include "fuse_linux/connection/lock_holder_file.h"
+#include "fuse_linux/connection/lock_name_file.h"
 #include "fuse_linux/mounts/mount_point.h"
 #include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/mounts/pending_mounts.h"
@@ -45,6 +46,7 @@ struct MountParts {
   std::future<void> view_restoration;
   std::shared_ptr<PendingMounts> pending_mounts;
   NestedMountRecord nested_mounts;
+  std::filesystem::path lock_name_path;
 };
 
 // The node's previous process, whose connection continues.
@@ -67,10 +69,18 @@ class MountHandlers final : public MessageHandlers {
                     parts.mount_point, parts.kernel->GetWatchdog()) {
     dispatcher_.SetPendingMounts(parts.pending_mounts);
     const SavedMount* const saved = predecessor.saved;
+    // A node must also start while its runtime directory is full.
+    if (auto memory = MapLockNameFile(parts.lock_name_path)) {
+      GetLockNames().AttachMemory(*std::move(memory), saved == nullptr);
+    } else {
+      Log(LogLevel::kWarning, "the next mount will not know the lock files of this one: {}",
+          memory.error().message);
+    }
     if (predecessor.crashed != nullptr) {
       held_messages_.emplace();
       dispatcher_.RecoverState(saved->handlers, std::move(parts.lock_holder_file),
                                parts.device_number);
+      GetLockNames().RecordCrash(saved->stores_lock_names);
       return;
     }
     if (saved == nullptr) {
@@ -87,13 +97,19 @@ class MountHandlers final : public MessageHandlers {
 
   RequestDrain& GetDrain() { return drain_; }
   RequestDispatcher& GetDispatcher() { return dispatcher_; }
+  LockNames& GetLockNames() { return dispatcher_.GetLockHolders().GetNames(); }
   SyncCalls& GetSyncCalls() { return sync_calls_; }
 
-  // After a crash, no message is dispatched until the end of this task.
-  Task<> DispatchHeldMessages() {
-    co_await dispatcher_.WaitForUnknownGrants();
+  // For the connection of a previous process. After a crash, no message is dispatched at first.
+  Task<> UpdateKernelCaches() {
+    is_updating_caches_ = true;
+    if (held_messages_) co_await dispatcher_.WaitForUnknownGrants();
+    dispatcher_.GetRefresher().StartRefreshes();
     for (DeviceMessage& message : TakeHeldMessages()) DispatchMessage(std::move(message));
+    co_await dispatcher_.GetRefresher().WaitForRefreshes();
+    is_updating_caches_ = false;
   }
+  bool IsUpdatingCaches() const { return is_updating_caches_; }
   bool IsHoldingMessages() const { return held_messages_.has_value(); }
   std::vector<DeviceMessage> TakeHeldMessages() {
     return std::exchange(held_messages_, std::nullopt).value_or(std::vector<DeviceMessage>());
@@ -122,6 +138,7 @@ class MountHandlers final : public MessageHandlers {
     drain_.ResumeRequests();
     sync_calls_.Disconnect();
     dispatcher_.FailRequests();
+    GetLockNames().DetachMemory();
   }
 
  private:
@@ -131,6 +148,7 @@ class MountHandlers final : public MessageHandlers {
   RequestDispatcher dispatcher_;
   SyncCalls sync_calls_;
   std::optional<std::vector<DeviceMessage>> held_messages_;
+  bool is_updating_caches_ = false;
   RequestDrain drain_{dispatcher_, [this](DeviceMessage message) {
                         sync_calls_.Resume();
                         sync_calls_.DispatchMessage(std::move(message));
@@ -148,7 +166,7 @@ class FuseMount final : public Mount {
         readers_(loop) {
     file_system.SetKernelCache(&handlers_.GetDispatcher());
     if (predecessor.saved != nullptr) RestoreRequests(predecessor);
-    if (predecessor.crashed != nullptr) readers_.Spawn(handlers_.DispatchHeldMessages());
+    if (predecessor.saved != nullptr) readers_.Spawn(handlers_.UpdateKernelCaches());
     if (GetCrashState().memory) readers_.Spawn(CompleteCrashState());
     parts_.connection->AttachHandlers(handlers_);
     readers_.Spawn(PublishLeaseDeadline());
@@ -175,6 +193,7 @@ class FuseMount final : public Mount {
     }
     handlers_.GetDispatcher().InterruptLookups(mount_names);
     handlers_.GetDispatcher().FailRequests();
+    handlers_.GetLockNames().DetachMemory();
     if (!mount_names.empty()) FailQueuedRequests(mount_names);
     parts_.kernel->Disconnect();
     parts_.connection->CloseDescriptor();
@@ -201,6 +220,10 @@ class FuseMount final : public Mount {
            parts_.view_restoration.wait_for(0s) != std::future_status::ready;
   }
 
+  bool IsUpdatingCaches() const override { return IsMounted() && handlers_.IsUpdatingCaches(); }
+
+  void StartPageDrops() override { handlers_.GetDrain().StartPageDrops(); }
+  bool IsDroppingPages() override { return handlers_.GetDrain().IsDroppingPages(); }
   void SetNameCaching(bool is_enabled) override {
     parts_.connection->GetState().policy.entries.SetAllGrantsSuspended(!is_enabled);
   }
@@ -350,7 +373,8 @@ Result<> LaunchWatchdog(Connection& connection, Watchdog& watchdog, const CrashO
   if (options.timeout > 0ns) {
     const SavedMount mount{.mount_point = record.mount_point,
                            .device_number = mount_device,
-                           .protocol = connection.GetDevice().GetProtocol()};
+                           .protocol = connection.GetDevice().GetProtocol(),
+                           .stores_lock_names = true};
     CrashStateFile file = TRY(CrashStateFile::Create(
         {static_cast<uint64_t>(options.timeout / 1ms), {options.identity, mount}}));
     connection.GetState().crash_state = CrashState::Create(file.memory);
@@ -371,7 +395,8 @@ Result<std::unique_ptr<Mount>> ContinueConnection(real_runtime::RealEventLoop& l
                    .device_number = ParseDeviceNumber(saved.device_number),
                    .mount_point = saved.mount_point,
                    .pending_mounts = std::make_shared<PendingMounts>(options.pending_mount_path),
-                   .nested_mounts = {saved.mount_point, options.nested_mount_path}};
+                   .nested_mounts = {saved.mount_point, options.nested_mount_path},
+                   .lock_name_path = options.lock_name_path};
   parts.connection->GetDevice().SetProtocol(saved.protocol);
   parts.kernel = TRY(LinuxKernel::Create(*parts.connection, saved.mount_point, saved.device_number,
                                          &saved.watchdog));
@@ -417,7 +442,8 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
       loop, file_system,
       MountParts{std::move(connection), std::move(kernel), std::move(processes), options.statistics,
                  std::move(lock_holder_file), ParseDeviceNumber(mount_device), path,
-                 RestoreMountViews(path, mount, pending_mounts), pending_mounts, nested_mounts});
+                 RestoreMountViews(path, mount, pending_mounts), pending_mounts, nested_mounts,
+                 options.lock_name_path});
 }
 
 Result<std::unique_ptr<Mount>> ContinueMount(real_runtime::RealEventLoop& loop,

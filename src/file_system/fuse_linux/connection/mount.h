@@ -33,6 +33,8 @@ struct MountOptions {
   std::shared_ptr<RequestStatistics> statistics = std::make_shared<RequestStatistics>();
   // A file that lists the holders of exclusive file locks for the node's next mount.
   std::string lock_holder_path;
+  // A file that lists the names which may be locks for it. See fuse/file_locks/lock_names.h.
+  std::string lock_name_path;
   // A file that lists lost nested mounts for it. See fuse_linux/mounts/pending_mounts.h.
   std::string pending_mount_path;
   // The file of the NestedMountRecord. See fuse_linux/mounts/view_isolation.h.
@@ -61,11 +63,16 @@ class Mount {
   // Whether some mount namespace may still see the dead mount; see
   // fuse_linux/mounts/view_restoration.h.
   virtual bool IsRestoringViews() const = 0;
+  // Whether an open file of the node's previous process may still have its old size in the kernel.
+  virtual bool IsUpdatingCaches() const = 0;
 
   // The rest passes the connection to the node's next process; see docs/restarts.md. Each method
   // that returns a string is polled, and returns what it waits for.
   virtual void SetNameCaching(bool is_enabled) = 0;
   virtual bool HasCachedNames() = 0;
+  // Drops the pages of all open files while calls continue, which shortens the drain.
+  virtual void StartPageDrops() = 0;
+  virtual bool IsDroppingPages() = 0;
   // Defers new requests until ResumeRequests or HandOver, and waits for the others.
   virtual std::optional<std::string> DrainRequests() = 0;
   // Closes the node's own files on the mount. Requires a drain, and that all changes are durable.

@@ -33,6 +33,8 @@ struct SavedSentinel {
 
 // No object owns its descriptors, which stay open across execve(2).
 struct SavedMount {
+  static constexpr size_t kBaseFieldCount = 8;
+
   std::string mount_point;    // Canonical.
   std::string device_number;  // "MAJOR:MINOR".
   int device_fd = -1;
@@ -41,6 +43,7 @@ struct SavedMount {
   SavedSentinel sentinel;
   SavedHandlers handlers;
   std::vector<SavedRequest> requests;
+  bool stores_lock_names = false;  // For a crash: the program uses a LockNameMemory.
 
   std::vector<int> ListDescriptors() const {
     return {device_fd, watchdog.exit_state_fd, watchdog.aborter_pipe_fd};
