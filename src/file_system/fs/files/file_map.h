@@ -23,6 +23,8 @@ class FileMap {
   size_t CountExtents(uint32_t page) const { return GetPage(page).extents.size(); }
   // Returns the extents in [begin, end), clipped to it. The pages must be loaded.
   std::vector<Extent> GetExtents(uint64_t begin, uint64_t end) const;
+  // Whether a snapshot would keep a block of those extents after an overwrite.
+  bool HasPreservedBlocks(uint64_t begin, uint64_t end) const;
   // Returns the offset of a window in a loaded page that has over `max_extent_count` extents.
   std::optional<uint64_t> FindOversizedWindow(size_t max_extent_count) const;
 

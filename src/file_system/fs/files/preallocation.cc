@@ -34,6 +34,15 @@ Task<Result<uint64_t>> CountHoleBytes(Session& session, InodeNumber inode, ByteR
   co_return byte_count;
 }
 
+// Whether a snapshot keeps some of the stored bytes of `range`.
+Task<Result<bool>> IsPreserved(Session& session, InodeNumber inode, ByteRange range) {
+  if (session.membership.GetMap().snapshots.records.empty()) co_return false;
+  const LockedInode locked = CO_TRY(co_await LockInode(session, {inode, lock::kModeX}));
+  FileMap map(session, *locked.cached);
+  CO_TRY(co_await map.LoadPages(range.begin, range.end));
+  co_return map.HasPreservedBlocks(range.begin, range.end);
+}
+
 // Commits at most one transaction, and returns the offset at which to continue.
 Task<Result<uint64_t>> StoreZeroBatch(Session& session, OpenFile& file, ByteRange range,
                                       bool stops_at_size) {
@@ -124,7 +133,9 @@ Task<Result<SpaceReservation>> ReserveWriteSpace(Session& session, const OpenFil
   if (offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
   const ByteRange range{offset, offset + size};
   const uint64_t hole_bytes = CO_TRY(co_await CountHoleBytes(session, file.inode, range));
-  if (hole_bytes > 0) {
+  // Refusing a write-back would drop its stores, which can wait for the snapshot's deletion.
+  if (hole_bytes > 0 ||
+      (!request.writeback_check && CO_TRY(co_await IsPreserved(session, file.inode, range)))) {
     if (skips_survey) co_return co_await space.Reserve(size);
     co_return MakePosixError(ENOSPC);
   }

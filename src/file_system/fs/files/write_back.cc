@@ -6,6 +6,7 @@
 #include "fs/files/peer_flush.h"
 #include "fs/files/redundancy.h"
 #include "fs/path_description.h"
+#include "fs/snapshots/cleaner.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -220,6 +221,7 @@ Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
     if (!file || !file->buffer.HasUncommittedData()) co_return;
     if (session_.space.HasDiskSpaceTimedOut()) co_return FailFile(*file, result.error());
+    std::ignore = co_await CleanFileDuringRelease(session_, cached);  // The cleaner reports damage.
   }
 }
 

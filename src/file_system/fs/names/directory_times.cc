@@ -356,4 +356,16 @@ Task<> SettleForListing(Session& session, InodeNumber inode) {
   }
 }
 
+Task<bool> SettleIfIdle(Session& session, InodeNumber inode) {
+  if (GetIdleTime(session, inode) < kMinIdleTime) co_return false;
+  while ((session.locks.GetRights(inode) & lock::kWrite) == 0) {
+    const auto response =
+        co_await CallMaster(session, SettleTimeRequest{inode, SettleTrigger::kListing});
+    if (response) co_return response->is_settled;
+    if (response.error().code == ErrorCode::kCorrupt) break;  // The lock request reports that.
+    co_await Sleep(kQueryRetryInterval);
+  }
+  co_return true;
+}
+
 }  // namespace wutong::fs

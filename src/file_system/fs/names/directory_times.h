@@ -62,5 +62,8 @@ bool IsSharedDirectory(const Session& session, InodeNumber inode);
 // Does nothing unless the directory's writers are idle, or this node is the only one. The caller
 // pins no lock.
 Task<> SettleForListing(Session& session, InodeNumber inode);
+// Returns false if a node is changing the directory's entries. Otherwise X then leaves its time as
+// it is. Requires kTimeMasterFeatureLevel, and the caller pins no lock.
+Task<bool> SettleIfIdle(Session& session, InodeNumber inode);
 
 }  // namespace wutong::fs

@@ -1,11 +1,15 @@
 #include "fs/snapshots/cleaner.h"
 
 #include "fs/names/directory.h"
+#include "fs/names/directory_times.h"
+#include "fs/names/idle_writers.h"
 #include "fs/snapshots/block_history.h"
 #include "fs/snapshots/group_scan.h"
 
 namespace wutong::fs {
 namespace {
+
+constexpr Duration kForwardingTimeout = 1min;
 
 // Returns the index of a pre-image that no snapshot needs.
 std::optional<size_t> FindObsoletePreImage(const Session& session, const BlockHistory& history) {
@@ -65,13 +69,11 @@ void ApplyDrop(Change& change, const PreImageDrop& drop, BlockHistory& history,
   }
 }
 
-// Each of these takes the usual locks, and drops at most one pre-image. It returns true if the
-// block was clean.
+// Drops at most one pre-image, and returns true if the block is then clean.
 using CleaningStep = Task<Result<bool>>;
 
-CleaningStep CleanInode(Session& session, InodeNumber number) {
-  const LockedInode locked = CO_TRY(co_await LockInodeBlock(session, {number, lock::kModeX}));
-  CachedInode& cached = *locked.cached;
+// Requires X, as does CleanPage.
+CleaningStep CleanInode(Session& session, CachedInode& cached) {
   const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
   BlockHistory& history = cached.inode.GetHistory();
   const std::optional<size_t> index = FindObsoletePreImage(session, history);
@@ -84,14 +86,12 @@ CleaningStep CleanInode(Session& session, InodeNumber number) {
   Change change(session);
   change.PutInodeHistory(cached, EncodeTagged(cached.inode));
   ApplyDrop(change, drop, history, GetBlockSizes(cached.inode.first_page.extents));
-  if (history.is_stub && history.pre_images.empty()) change.AddOrphan(number);
+  if (history.is_stub && history.pre_images.empty()) change.AddOrphan(cached.number);
   change.Commit(Visibility::kImmediate);
-  co_return false;
+  co_return !FindObsoletePreImage(session, history);
 }
 
-CleaningStep CleanPage(Session& session, InodeNumber owner, BlockNumber number) {
-  const LockedInode locked = CO_TRY(co_await LockInodeBlock(session, {owner, lock::kModeX}));
-  CachedInode& file = *locked.cached;
+CleaningStep CleanPage(Session& session, CachedInode& file, BlockNumber number) {
   const Semaphore::Permit permit = co_await file.content_mutex.Acquire();
   if (!file.exists) co_return true;
   MapPage page = CO_TRY(DecodeBlock<MapPage>(CO_TRY(co_await session.metadata.Read(number))));
@@ -109,15 +109,12 @@ CleaningStep CleanPage(Session& session, InodeNumber owner, BlockNumber number) 
       cached->history = page.history;
     }
   }
-  if (file.inode.GetHistory().is_stub) change.AddOrphan(owner);
+  if (file.inode.GetHistory().is_stub) change.AddOrphan(file.number);
   change.Commit(Visibility::kImmediate);
-  co_return false;
+  co_return !FindObsoletePreImage(session, page.history);
 }
 
-CleaningStep CleanBucket(Session& session, InodeNumber owner, BlockNumber number) {
-  const LockedInode locked = CO_TRY(co_await LockInodeBlock(
-      session,
-      {owner, session.options.uses_name_locks ? lock::kModeIX : lock::kModeX, lock::kModeX}));
+CleaningStep CleanBucket(Session& session, const LockedInode& locked, BlockNumber number) {
   CachedInode& directory = *locked.cached;
   if (!directory.exists) co_return true;
   const bool is_exclusive = locked.HasRights(lock::kWrite);
@@ -132,44 +129,167 @@ CleaningStep CleanBucket(Session& session, InodeNumber owner, BlockNumber number
   for (BucketRequest& request : directory.bucket_requests) {
     request.is_outdated |= is_exclusive && request.number == number;
   }
-  if (directory.inode.GetHistory().is_stub) change.AddOrphan(owner);
+  if (directory.inode.GetHistory().is_stub) change.AddOrphan(directory.number);
   change.Commit(Visibility::kImmediate);
-  co_return false;
+  co_return !FindObsoletePreImage(session, bucket->history);
 }
 
-Task<Result<>> CleanBlock(Session& session, Block block) {
-  const std::optional<BlockReferences> references = DecodeReferences(block.data);
-  if (!references || !FindObsoletePreImage(session, references->history)) co_return {};
-  const BlockNumber number = block.range.first;
-  const InodeNumber owner = references->history.owner;
-  const auto tag = Decoder(block.data).ReadValue<uint8_t>();
-  for (;;) {
+// A block that has a pre-image to drop.
+struct CleaningTarget {
+  enum class Kind : uint8_t { kInode, kPage, kBucket };
+  Kind kind = Kind::kInode;
+  BlockNumber number = 0;
+  InodeNumber owner = 0;  // The inode whose lock covers it.
+  bool is_in_striped_directory = false;
+  bool may_have_writer = false;
+};
+
+std::vector<CleaningTarget> ListTargets(const Session& session, const std::vector<Block>& blocks) {
+  using enum CleaningTarget::Kind;
+  std::vector<CleaningTarget> targets;
+  for (const Block& block : blocks) {
+    const std::optional<BlockReferences> references = DecodeReferences(block.data);
+    if (!references || !FindObsoletePreImage(session, references->history)) continue;
+    const BlockNumber number = block.range.first;
+    const auto tag = Decoder(block.data).ReadValue<uint8_t>();
+    if (tag == Bucket::kFormatTag) {
+      targets.push_back({.kind = kBucket,
+                         .number = number,
+                         .owner = references->history.owner,
+                         .is_in_striped_directory = true});
+    } else if (tag != Inode::kFormatTag) {
+      targets.push_back({.kind = kPage,
+                         .number = number,
+                         .owner = references->history.owner,
+                         .may_have_writer = true});
+    } else if (const Result<Inode> inode = DecodeBlock<Inode>(block)) {
+      targets.push_back({.kind = kInode,
+                         .number = number,
+                         .owner = number,
+                         .is_in_striped_directory = inode->IsStriped(),
+                         .may_have_writer = !inode->IsDirectory() && inode->status.link_count > 0});
+    }
+  }
+  return targets;
+}
+
+// Under IX, a directory's time is the present. So that mode is only for one that is being changed
+// anyway, whose writers X would stall.
+Task<Result<>> LockAndClean(Session& session, CleaningTarget target, bool is_being_changed) {
+  using enum CleaningTarget::Kind;
+  const bool may_share =
+      target.kind == kBucket && is_being_changed && session.options.uses_name_locks;
+  for (;; co_await YieldToOtherTasks()) {
     co_await session.log.WaitUntilOrphansAtMost(session.log.GetOrphanLimit());
     co_await session.log.WaitForCapacity();
-    const bool is_clean =
-        CO_TRY(co_await (tag == Inode::kFormatTag    ? CleanInode(session, number)
-                         : tag == Bucket::kFormatTag ? CleanBucket(session, owner, number)
-                                                     : CleanPage(session, owner, number)));
-    if (is_clean) co_return {};
-    co_await YieldToOtherTasks();
+    const LockedInode locked = CO_TRY(co_await LockInodeBlock(
+        session, {target.owner, may_share ? lock::kModeIX : lock::kModeX, lock::kModeX}));
+    PreventTimeEstimates(session, target.owner, {});
+    if (CO_TRY(co_await (target.kind == kInode ? CleanInode(session, *locked.cached)
+                         : target.kind == kBucket
+                             ? CleanBucket(session, locked, target.number)
+                             : CleanPage(session, *locked.cached, target.number)))) {
+      co_return {};
+    }
   }
+}
+
+// Returns the other node that has X on `file`, if this node is the lock's master.
+Task<std::optional<NodeId>> FindRemoteWriter(Session& session, InodeNumber file) {
+  cluster::Membership& membership = session.membership;
+  if (membership.GetMap().groups[GetGroupId(file)].GetPrimary() != membership.GetNodeId())
+    co_return std::nullopt;
+  const Result<lock::LockStatus> status = co_await lock::QueryLockStatus(membership, file);
+  if (!status) co_return std::nullopt;
+  for (const NodeId node : ListHolders(*status, lock::kWrite)) {
+    if (node != membership.GetNodeId()) co_return node;
+  }
+  co_return std::nullopt;
+}
+
+// Returns CleanedPage::is_complete.
+Task<Result<bool>> CleanTarget(Session& session, CleaningTarget target,
+                               std::optional<Duration> timeout,
+                               const std::set<InodeNumber>& changing_directories) {
+  // A writer that gives up X must first commit its data, for which it may lack the space.
+  if (target.may_have_writer) {
+    if (const std::optional<NodeId> writer = co_await FindRemoteWriter(session, target.owner)) {
+      const auto response = co_await session.membership.Call(
+          *writer, CleanHistoryRequest{.range = {target.number, 1}, .timeout = timeout},
+          {rpc::Channel::kBackground, kForwardingTimeout});
+      if (response) co_return response->is_complete;
+    }
+  }
+  CO_TRY(co_await LockAndClean(session, target, changing_directories.contains(target.owner)));
+  co_return true;
+}
+
+Task<Result<bool>> RunWithOptionalTimeout(Task<Result<bool>> task,
+                                          std::optional<Duration> timeout) {
+  if (!timeout) co_return co_await task;
+  co_return (co_await RunWithTimeout(std::move(task), *timeout)).value_or(false);
+}
+
+// Settles the times of the idle striped directories, which X would set to the present otherwise.
+// Returns the others.
+Task<std::set<InodeNumber>> SettleDirectories(Session& session,
+                                              const std::vector<CleaningTarget>& targets) {
+  std::set<InodeNumber> directories;
+  for (const CleaningTarget& target : targets) {
+    if (target.is_in_striped_directory) directories.insert(target.owner);
+  }
+  std::set<InodeNumber> changing_directories;
+  const auto settle_directory = [&](InodeNumber directory) -> Task<> {
+    if (!co_await SettleIfIdle(session, directory)) changing_directories.insert(directory);
+  };
+  std::vector<Task<>> tasks;
+  tasks.reserve(directories.size());
+  for (const InodeNumber directory : directories) tasks.push_back(settle_directory(directory));
+  co_await WhenAll(std::move(tasks));
+  co_return changing_directories;
 }
 
 }  // namespace
 
-Task<Result<BlockRange>> CleanHistory(Session& session, CleanHistoryRequest request) {
+Task<Result<CleanedPage>> CleanHistory(Session& session, CleanHistoryRequest request) {
   CO_TRY(ValidateRange(request.range));
-  ScanPage page = CO_TRY(co_await ScanChangedBlocks(session, request.range, request.min_version));
-  std::vector<Task<Result<>>> tasks;
-  tasks.reserve(page.blocks.size());
-  for (Block& block : page.blocks) {
-    tasks.push_back(CleanBlock(session, std::move(block)));
+  const ScanPage page =
+      CO_TRY(co_await ScanChangedBlocks(session, request.range, request.min_version));
+  const std::vector<CleaningTarget> targets = ListTargets(session, page.blocks);
+  const std::set<InodeNumber> changing_directories = co_await SettleDirectories(session, targets);
+  std::vector<Task<Result<bool>>> tasks;
+  tasks.reserve(targets.size());
+  for (const CleaningTarget& target : targets) {
+    tasks.push_back(RunWithOptionalTimeout(
+        CleanTarget(session, target, request.timeout, changing_directories), request.timeout));
   }
-  CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
+  const std::vector<bool> completions = CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
   // This also covers the changes of an earlier request for the same blocks.
   if (!page.blocks.empty())
     co_await session.log.WaitUntilDurable(Change(session).Commit(Visibility::kImmediate));
-  co_return page.remainder;
+  co_return CleanedPage{page.remainder, std::ranges::count(completions, false) == 0};
+}
+
+Task<Result<>> CleanFileDuringRelease(Session& session, CachedInode& file) {
+  constexpr uint32_t kScannedPageCount = 64;
+  if (session.membership.GetMap().snapshots.FindInPhase(cluster::SnapshotPhase::kCleaning) ==
+      nullptr)
+    co_return {};
+  do {
+    co_await session.log.WaitForCapacity();
+  } while (!CO_TRY(co_await CleanInode(session, file)));
+  for (BlockRange range : file.inode.GetRanges()) {
+    while (range.count > 0) {
+      const ScanPage page = CO_TRY(co_await session.metadata.Scan({range, kScannedPageCount}));
+      for (const CleaningTarget& target : ListTargets(session, page.blocks)) {
+        do {
+          co_await session.log.WaitForCapacity();
+        } while (!CO_TRY(co_await CleanPage(session, file, target.number)));
+      }
+      range = page.remainder;
+    }
+  }
+  co_return {};
 }
 
 }  // namespace wutong::fs

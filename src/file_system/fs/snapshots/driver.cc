@@ -16,6 +16,9 @@ using cluster::SnapshotRecord;
 constexpr Duration kBarrierTimeout = 10s;
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kErrorRetryInterval = 1min;
+// For one block. It doubles after each pass that has skipped a block.
+constexpr Duration kMinCleaningTimeout = 5s;
+constexpr Duration kMaxCleaningTimeout = 40s;
 
 bool RequiresHomeWrites(SnapshotPhase phase) {
   return (phase == SnapshotPhase::kSettling && IsRuleEnabled("snapshot_waits_for_home_writes")) ||
@@ -82,7 +85,8 @@ class SnapshotDriver {
   }
 
   Task<> CleanDeletedSnapshots() {
-    for (;; co_await membership_.GetChangeCondition().Wait()) {
+    for (Duration timeout = kMinCleaningTimeout;;
+         co_await membership_.GetChangeCondition().Wait()) {
       co_await WaitUntilDriver();
       std::vector<cluster::SnapshotId> ids;
       uint64_t min_tick = UINT64_MAX;
@@ -92,12 +96,16 @@ class SnapshotDriver {
         min_tick = std::min(min_tick, record.tick);
       }
       if (ids.empty() || !co_await RunBarrier(SnapshotPhase::kCleaning)) continue;
-      if (const Result<> result = co_await CleanAllGroups(GetFirstVersion(min_tick)); !result) {
+      const Result<bool> is_complete =
+          co_await CleanAllGroups({.min_version = GetFirstVersion(min_tick), .timeout = timeout});
+      if (!is_complete) {
         Log(LogLevel::kError, "cannot free the space of a deleted snapshot: {}",
-            DescribeError(result.error()));
+            DescribeError(is_complete.error()));
         co_await Sleep(kErrorRetryInterval);
         continue;
       }
+      timeout = *is_complete ? kMinCleaningTimeout : std::min(2 * timeout, kMaxCleaningTimeout);
+      if (!*is_complete) continue;
       for (const cluster::SnapshotId id : ids) {
         std::ignore =
             co_await membership_.ChangeMap(cluster::EndSnapshotPhase{id, SnapshotPhase::kCleaning});
@@ -143,31 +151,34 @@ class SnapshotDriver {
     co_return {};
   }
 
-  // Each node cleans one of its groups at a time.
-  Task<Result<>> CleanAllGroups(Version min_version) {
+  // Each node cleans one of its groups at a time. Returns CleanedPage::is_complete.
+  Task<Result<bool>> CleanAllGroups(CleanHistoryRequest request) {
     std::map<NodeId, std::vector<GroupId>> groups;
     for (size_t group = 0; group < map_.groups.size(); ++group) {
       groups[map_.groups[group].GetPrimary().value_or(0)].push_back(group);
     }
-    std::vector<Task<Result<>>> tasks;
+    std::vector<Task<Result<bool>>> tasks;
     tasks.reserve(groups.size());
-    for (auto& [node, own] : groups) tasks.push_back(CleanGroups(std::move(own), min_version));
-    CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
-    co_return {};
+    for (auto& [node, own] : groups) tasks.push_back(CleanGroups(std::move(own), request));
+    const std::vector<bool> completions = CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
+    co_return std::ranges::count(completions, false) == 0;
   }
 
   // Continues with the other groups after damage in one.
-  Task<Result<>> CleanGroups(std::vector<GroupId> groups, Version min_version) {
-    Result<> result;
+  Task<Result<bool>> CleanGroups(std::vector<GroupId> groups, CleanHistoryRequest request) {
+    Result<bool> is_complete = true;
     for (const GroupId group : groups) {
-      for (BlockRange range = GetHistoryRange(group); range.count > 0;) {
-        const Result<BlockRange> remainder =
-            co_await CallPrimary(session_, CleanHistoryRequest{range, min_version});
-        if (!remainder) result = std::unexpected(remainder.error());
-        range = remainder.value_or(BlockRange{0, 0});
+      for (request.range = GetHistoryRange(group); request.range.count > 0;) {
+        const Result<CleanedPage> page = co_await CallPrimary(session_, request);
+        if (!page) {
+          is_complete = std::unexpected(page.error());
+          break;
+        }
+        if (is_complete && !page->is_complete) is_complete = false;
+        request.range = page->remainder;
       }
     }
-    co_return result;
+    co_return is_complete;
   }
 
   std::optional<cluster::SnapshotChange> PlanScheduledChange(SnapshotOrigin origin) const {

@@ -1,0 +1,157 @@
+// The deletion of a snapshot beside the users of the live files.
+#include "sim/snapshot_farm.h"
+
+namespace wutong::sim {
+namespace {
+
+constexpr size_t kWriter = 3;  // It has no disk, so it is no primary.
+
+FarmOptions MakeSmallOptions() {
+  return {.node_count = 4, .diskless_node_count = 1, .disk_size = kSmallDiskSize};
+}
+
+std::pair<fs::Timestamp, fs::Timestamp> GetTimes(SnapshotFarm& farm, size_t index,
+                                                 const std::string& path) {
+  const fs::InodeStatus status = farm.Call(index, &PathClient::GetAttributes, path).status;
+  return {status.modify_time, status.change_time};
+}
+
+// Returns a snapshot, after which each node has removed entries of the striped "/shot".
+fs::SnapshotId ChangeSharedDirectory(SnapshotFarm& farm) {
+  farm.Call(1, &PathClient::MakeDirectory, "/shot");
+  farm.MakeFiles("/shot", 0, 100);
+  const fs::SnapshotId id = farm.Create();
+  for (size_t i = 0; i < 50; ++i) {
+    farm.Call(i % farm.GetNodeCount(), &PathClient::Unlink, fmt::format("/shot/{}", i));
+  }
+  return id;
+}
+
+// Returns the times of "/shot" on each node at each moment of the deletion.
+std::set<std::pair<fs::Timestamp, fs::Timestamp>> PollTimesDuringDeletion(SnapshotFarm& farm,
+                                                                          fs::SnapshotId id) {
+  std::set<std::pair<fs::Timestamp, fs::Timestamp>> times;
+  farm.StartChange(0, cluster::DeleteSnapshot{id});
+  for (size_t count = 0; count < 5000; ++count) {
+    times.insert(GetTimes(farm, count % farm.GetNodeCount(), "/shot"));
+    farm.RunFor(1ms);
+  }
+  EXPECT_TRUE(farm.GetTable().records.empty());
+  return times;
+}
+
+TEST(SnapshotCleanerTest, KeepsTimesOfListedDirectory) {
+  SnapshotFarm farm;
+  const fs::SnapshotId id = ChangeSharedDirectory(farm);
+  farm.RunFor(2s);
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i)
+    farm.Call(i, &PathClient::ListDirectory, "/shot");
+  const auto expected_times = GetTimes(farm, 0, "/shot");
+  farm.RunFor(1min);
+  EXPECT_TRUE(PollTimesDuringDeletion(farm, id) == std::set{expected_times});
+  farm.RunFor(15s);
+  EXPECT_TRUE(ListBlocksWithHistory(farm).empty());
+  farm.ExpectClean();
+}
+
+TEST(SnapshotCleanerTest, KeepsTimesOfDirectoryWithIdleWriters) {
+  SnapshotFarm farm;
+  const fs::SnapshotId id = ChangeSharedDirectory(farm);
+  farm.Call(0, &PathClient::WriteFile, "/later", "");
+  const fs::Timestamp later_time = GetTimes(farm, 0, "/later").first;
+  farm.RunFor(300ms);
+  farm.Delete(id);
+  EXPECT_TRUE(GetTimes(farm, 0, "/shot").first <= later_time);
+}
+
+Task<Result<>> StoreIntoEachWindow(fs::FileSystem& file_system, std::string path, uint64_t size) {
+  const PathClient client(file_system);
+  const fs::HandleId handle = CO_TRY(co_await client.Open(path, O_RDWR));
+  for (uint64_t offset = 0; offset < size; offset += kMiB) {
+    const fs::WriteRequest request{.handle = handle,
+                                   .offset = offset,
+                                   .data = Buffer::CopyFrom("store"),
+                                   .writeback_check = fs::WritebackCheck{[] { return false; }}};
+    std::ignore = CO_TRY(co_await file_system.Write(request));
+  }
+  co_return co_await client.Close(handle);
+}
+
+// Returns the call of a mapped writer that has filled the disks, and waits for space.
+PendingCall<void> StallMappedWriter(SnapshotFarm& farm, uint64_t size) {
+  const auto call =
+      farm.StartTask(kWriter, StoreIntoEachWindow(farm.GetFileSystem(kWriter), "/volume", size));
+  farm.RunFor(1min);
+  EXPECT_FALSE(call->has_value());
+  return call;
+}
+
+PendingCall<fs::Attributes> RequestLockOfVolume(SnapshotFarm& farm) {
+  const auto call = farm.StartTask(0, PathClient(farm.GetFileSystem(0)).GetAttributes("/volume"));
+  farm.RunFor(30s);
+  EXPECT_FALSE(call->has_value());
+  return call;
+}
+
+void ExpectStoresAfterDeletion(SnapshotFarm& farm, fs::SnapshotId id,
+                               const PendingCall<void>& writer, uint64_t size) {
+  farm.Delete(id);
+  ASSERT_TRUE(farm.WaitForCall(writer));
+  const fs::HandleId handle = farm.Call(0, &PathClient::Open, "/volume", O_RDONLY);
+  for (uint64_t offset = 0; offset < size; offset += kMiB) {
+    ASSERT_EQ(farm.Call(0, &PathClient::Read, handle, offset, 6), "storex");
+  }
+  farm.ExpectClean();
+}
+
+TEST(SnapshotCleanerTest, FreesSpaceForWriterThatHasWaitedBeyondTheTimeout) {
+  SnapshotFarm farm(MakeSmallOptions());
+  const uint64_t size = farm.FillFile(0, "/volume");
+  farm.FillFile(0, "/remainder", 4 * kKiB);
+  const fs::SnapshotId id = farm.Create();
+  const auto writer = StallMappedWriter(farm, size);
+  farm.RunFor(11min);
+  ExpectStoresAfterDeletion(farm, id, writer, size);
+}
+
+TEST(SnapshotCleanerTest, FreesSpaceForWriterThatIsReleasingItsLock) {
+  SnapshotFarm farm(MakeSmallOptions());
+  const uint64_t size = farm.FillFile(0, "/volume");
+  farm.FillFile(0, "/remainder", 4 * kKiB);
+  const fs::SnapshotId id = farm.Create();
+  const auto writer = StallMappedWriter(farm, size);
+  const auto reader = RequestLockOfVolume(farm);
+  ExpectStoresAfterDeletion(farm, id, writer, size);
+  EXPECT_TRUE(farm.WaitForCall(reader));
+}
+
+TEST(SnapshotCleanerTest, CompletesBesideWriterThatNeedsTheSpaceOfAnotherSnapshot) {
+  SnapshotFarm farm(MakeSmallOptions());
+  const uint64_t size = farm.FillFile(0, "/volume");
+  farm.FillFile(0, "/remainder", 4 * kKiB);
+  const fs::SnapshotId first = farm.Create();
+  const fs::InodeNumber inode = farm.Call(0, &PathClient::GetAttributes, "/volume").inode;
+  ASSERT_TRUE(farm.RunTask(0, farm.GetFileSystem(0).SetAttributes(inode, {.mode = 0600})));
+  const fs::SnapshotId second = farm.Create();
+  const auto writer = StallMappedWriter(farm, size);
+  const auto reader = RequestLockOfVolume(farm);
+  farm.Delete(first);
+  EXPECT_FALSE(writer->has_value());
+  ExpectStoresAfterDeletion(farm, second, writer, size);
+  EXPECT_TRUE(farm.WaitForCall(reader));
+}
+
+TEST(SnapshotCleanerTest, OverwriteOnFullClusterNeedsSpaceUntilTheDeletion) {
+  SnapshotFarm farm(MakeSmallOptions());
+  farm.FillFile(0, "/volume", 64 * kKiB);
+  const fs::SnapshotId id = farm.Create();
+  const fs::HandleId handle = farm.Call(kWriter, &PathClient::Open, "/volume", O_WRONLY);
+  const std::string data(kMiB, 'y');
+  EXPECT_EQ(GetErrno(farm.TryCall(kWriter, &PathClient::Write, handle, 0, data)), ENOSPC);
+  farm.Delete(id);
+  farm.Call(kWriter, &PathClient::Write, handle, 0, data);
+  farm.Call(kWriter, &PathClient::Close, handle);
+}
+
+}  // namespace
+}  // namespace wutong::sim
