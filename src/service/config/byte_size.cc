@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 #include <cstdlib>
+#include <regex>
 
 namespace wutong::config {
 namespace {
@@ -35,6 +36,21 @@ Result<ByteSize> ParseByteSize(std::string_view text) {
                      R"({:?} is not a size such as "512M", "16GB" or "1.5T")", text);
   }
   return ByteSize{static_cast<uint64_t>(byte_count)};
+}
+
+Result<> CheckDecimalPointIsUnambiguous(std::string_view text) {
+  static const std::regex pattern(R"(^\s*[1-9]\d{0,2}\.\d{3}(?!\d))");
+  if (!std::regex_search(text.begin(), text.end(), pattern)) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the point in {:?} could separate thousands or decimals; omit it, or write fewer "
+      "or more than three decimals",
+      text);
+}
+
+Result<ByteSize> ParseSizeArgument(std::string_view text) {
+  TRY(CheckDecimalPointIsUnambiguous(text));
+  return ParseByteSize(text);
 }
 
 std::string FormatByteSize(ByteSize size) {

@@ -48,6 +48,15 @@ TEST(ByteSizeTest, RefusesOtherText) {
   }
 }
 
+TEST(ByteSizeTest, ArgumentRefusesPointThatMaySeparateThousands) {
+  for (const char* text : {"20.000", "1.000G", " 2.048 GiB", "1.500.000"}) {
+    EXPECT_FALSE(ParseSizeArgument(text)) << text;
+  }
+  for (const char* text : {"1.5G", "1.25G", "0.125T", "1.1250G", "1000.125G"}) {
+    EXPECT_TRUE(ParseSizeArgument(text)) << text;
+  }
+}
+
 TEST(NodeConfigTest, SyntaxErrorNamesLine) {
   EXPECT_THAT(ParseConfig("name = 'a'\naddress 7\n").error().message, HasSubstr("line 2"));
 }

@@ -55,6 +55,9 @@ void AddAgeOption(CLI::App& command, const std::string& name, std::optional<doub
   }
   // An uppercase M could mean months, so the units are case-sensitive.
   const auto parse_age = [units, name, &seconds](const std::string& text) {
+    if (const Result<> result = config::CheckDecimalPointIsUnambiguous(text); !result) {
+      throw CLI::ValidationError(name, result.error().message);
+    }
     double number = 0;
     const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
     const auto unit = units.find(CLI::detail::trim_copy(end));

@@ -33,7 +33,7 @@ Result<> UpdateConfigFile(const config::NodeConfig& config, const DiskArguments&
 Result<> AddDisk(const DiskArguments& arguments) {
   TRY(config::ParsePath(arguments.path));
   config::NodeConfig config = TRY(config::LoadConfig(arguments.config_path));
-  if (!arguments.size.empty()) config.disk_size = TRY(config::ParseByteSize(arguments.size));
+  if (!arguments.size.empty()) config.disk_size = TRY(config::ParseSizeArgument(arguments.size));
   TRY(config::ValidateConfig(config));
   config::NodeConfig stored_config = TRY(config::ReadConfigFile(arguments.config_path));
   stored_config.mount_point.clear();  // The node refuses a disk on any Wutong mount.

@@ -66,7 +66,7 @@ Result<config::NodeConfig> ApplyMachineArguments(config::NodeConfig config,
                                         : fmt::format("{}:{}", arguments.address, kDefaultPort)));
   }
   if (!arguments.disk_size.empty())
-    config.disk_size = TRY(config::ParseByteSize(arguments.disk_size));
+    config.disk_size = TRY(config::ParseSizeArgument(arguments.disk_size));
   if (!arguments.disk_path.empty())
     config.disk_path = absolute(TRY(config::ParsePath(arguments.disk_path)));
   if (!arguments.mount_point.empty())

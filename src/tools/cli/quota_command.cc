@@ -28,15 +28,23 @@ struct QuotaArguments {
 };
 
 Result<uint64_t> ParseSize(const std::string& text) {
-  return TRY(config::ParseByteSize(text)).bytes;
+  const uint64_t byte_count = TRY(config::ParseSizeArgument(text)).bytes;
+  // A forgotten unit would stop every create below the directory.
+  if (byte_count > 0 && byte_count < kMiB && std::ranges::none_of(text, absl::ascii_isalpha)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"({:?} has no unit; append one, such as "G", or "B" for bytes)", text);
+  }
+  return byte_count;
 }
 
 Result<uint64_t> ParseCount(const std::string& text) {
   static const std::regex pattern(R"(\s*(\d{1,3}(,\d{3})+|\d+(\.\d+)?) ?([kmgb]?)\s*)");
   static const std::map<std::string, double> factors{
       {"", 1}, {"k", 1e3}, {"m", 1e6}, {"g", 1e9}, {"b", 1e9}};
+  TRY(config::CheckDecimalPointIsUnambiguous(text));
   const std::string lowered = absl::AsciiStrToLower(text);
-  if (std::smatch match; std::regex_match(lowered, match, pattern)) {
+  if (std::smatch match;
+      std::regex_match(lowered, match, pattern) && (!match[3].matched || match[4].length() > 0)) {
     std::string digits = match[1];
     std::erase(digits, ',');
     const double count = std::strtod(digits.c_str(), nullptr) * factors.at(match[4]);
