@@ -28,6 +28,11 @@ QuotaState ComputeState(const QuotaSum& sum, const cluster::QuotaLimits& limits)
       std::min(CompareWithLimit(sum.inode_count, limits.inode_count), QuotaState::kExceeded));
 }
 
+void RaiseSum(QuotaSum& sum, const QuotaSum& minimum) {
+  sum.byte_count = std::max(sum.byte_count, minimum.byte_count);
+  sum.inode_count = std::max(sum.inode_count, minimum.inode_count);
+}
+
 }  // namespace
 
 // Every node depends on a controller's event loop, and a transient node may vanish at any time.
@@ -51,15 +56,25 @@ Task<> QuotaCollector::CollectReports() {
       return !is_collector || !map_.quotas.records.contains(entry.first);
     });
     if (!IsCollector()) continue;
-    for (const auto& [id, record] : map_.quotas.records) {
-      quotas_.try_emplace(id, Quota{.pending_time = membership_.GetLoop().GetTime()});
-    }
+    co_await AddNewQuotas();
     RecordRound(co_await RunRound());
     cluster::UpdateQuotas updates = PlanUpdates();
     if (IsCollector() && !updates.records.empty()) {
       std::ignore = co_await membership_.ChangeMap(cluster::QuotaChange(std::move(updates)));
     }
   }
+}
+
+// Until a new quota is located, its inodes are missing from the totals of the enclosing ones.
+Task<> QuotaCollector::AddNewQuotas() {
+  Parents parents;
+  std::vector<Task<>> updates;
+  for (const auto& [id, record] : map_.quotas.records) {
+    if (quotas_.try_emplace(id, Quota{.pending_time = membership_.GetLoop().GetTime()}).second) {
+      updates.push_back(UpdateLocation(id, record.directory, parents));
+    }
+  }
+  co_await WhenAll(std::move(updates));
 }
 
 Task<QuotaCollector::Round> QuotaCollector::RunRound() {
@@ -92,40 +107,49 @@ Task<QuotaCollector::Round> QuotaCollector::RunRound() {
 }
 
 void QuotaCollector::RecordRound(const Round& round) {
+  QuotaSums totals = SumNestedQuotas(round.sums);
   for (auto& [id, quota] : quotas_) {
     const QuotaSum sum = round.sums.contains(id) ? round.sums.at(id) : QuotaSum();
     if (sum.pending_directory_count > 0) quota.pending_time = membership_.GetLoop().GetTime();
     if (round.is_complete) {
       quota.sum = sum;
+      quota.min_total = {};
       quota.complete_time = round.start_time;
     } else {
-      quota.sum.byte_count = std::max(quota.sum.byte_count, sum.byte_count);
-      quota.sum.inode_count = std::max(quota.sum.inode_count, sum.inode_count);
+      RaiseSum(quota.min_total, totals[id]);
     }
   }
 }
 
-QuotaSums QuotaCollector::SumNestedQuotas() const {
+QuotaSums QuotaCollector::SumNestedQuotas(const QuotaSums& own_sums) const {
+  QuotaSums totals = own_sums;
+  for (const auto& [id, quota] : quotas_) {
+    if (!quota.location || !own_sums.contains(id)) continue;
+    for (const QuotaId enclosing : quota.location->enclosing_quotas)
+      totals[enclosing] += own_sums.at(id);
+  }
+  return totals;
+}
+
+QuotaSums QuotaCollector::ComputeTotals() const {
   QuotaSums sums;
   for (const auto& [id, quota] : quotas_) {
-    QuotaSum sum = quota.sum;
+    QuotaSum& sum = sums[id] = quota.sum;
     // The marks of a retagging move between groups, so one round can miss them all.
     sum.pending_directory_count =
         !quota.location || !quota.complete_time ||
         *quota.complete_time < quota.pending_time + NodeCounter::kRetaggingDelay;
-    sums[id] += sum;
-    if (!quota.location) continue;
-    for (const QuotaId enclosing : quota.location->enclosing_quotas) sums[enclosing] += sum;
   }
-  return sums;
+  QuotaSums totals = SumNestedQuotas(sums);
+  for (const auto& [id, quota] : quotas_) RaiseSum(totals[id], quota.min_total);
+  return totals;
 }
 
 cluster::UpdateQuotas QuotaCollector::PlanUpdates() const {
-  const QuotaSums sums = SumNestedQuotas();
-  // Before that, a sum can lack groups or nested quotas.
-  const bool may_lower_states = std::ranges::all_of(quotas_, [](const auto& entry) {
-    return entry.second.has_tried_location && entry.second.complete_time;
-  });
+  const QuotaSums sums = ComputeTotals();
+  // Before that, a sum can lack groups.
+  const bool may_lower_states = std::ranges::all_of(
+      quotas_, [](const auto& entry) { return entry.second.complete_time.has_value(); });
   std::map<QuotaId, cluster::QuotaRecord> records = map_.quotas.records;
   for (auto& [id, record] : records) {
     if (!quotas_.contains(id)) continue;
@@ -151,7 +175,7 @@ cluster::UpdateQuotas QuotaCollector::PlanUpdates() const {
 
 QuotaUsageRequest::Response QuotaCollector::ListUsage() const {
   const TimePoint now = membership_.GetLoop().GetTime();
-  const QuotaSums sums = SumNestedQuotas();
+  const QuotaSums sums = ComputeTotals();
   QuotaUsageRequest::Response usage;
   for (const auto& [id, quota] : quotas_) {
     const QuotaSum& sum = sums.at(id);
@@ -166,17 +190,18 @@ Task<> QuotaCollector::FollowDirectories() {
     if (!IsCollector()) continue;
     Parents parents;
     for (const auto& [id, record] : std::map(map_.quotas.records)) {
-      auto result =
-          co_await RunWithTimeout(LocateDirectory(record.directory, parents), kCallTimeout);
-      if (quotas_.contains(id)) quotas_.at(id).has_tried_location = true;
-      if (!result || !*result) continue;
-      if (std::optional<Location>& location = **result; !location) {
-        std::ignore =
-            co_await membership_.ChangeMap(cluster::QuotaChange(cluster::RemoveQuota{id}));
-      } else if (const auto quota = quotas_.find(id); quota != quotas_.end()) {
-        quota->second.location = std::move(location);
-      }
+      co_await UpdateLocation(id, record.directory, parents);
     }
+  }
+}
+
+Task<> QuotaCollector::UpdateLocation(QuotaId id, fs::InodeNumber directory, Parents& parents) {
+  auto result = co_await RunWithTimeout(LocateDirectory(directory, parents), kCallTimeout);
+  if (!result || !*result) co_return;
+  if (std::optional<Location>& location = **result; !location) {
+    std::ignore = co_await membership_.ChangeMap(cluster::QuotaChange(cluster::RemoveQuota{id}));
+  } else if (const auto quota = quotas_.find(id); quota != quotas_.end()) {
+    quota->second.location = std::move(location);
   }
 }
 

@@ -16,7 +16,7 @@ class QuotaCollector {
   QuotaCollector(cluster::Membership& membership, fs::NodeFileSystem& file_system)
       : membership_(membership), map_(membership.GetMap()), file_system_(file_system) {}
 
-  // These never return. The second can stall for a directory's lock.
+  // These never return.
   Task<> CollectReports();
   Task<> FollowDirectories();
 
@@ -29,9 +29,10 @@ class QuotaCollector {
   };
   struct Quota {
     std::optional<Location> location;
-    bool has_tried_location = false;
-    // Of the last round that has covered every group, or a later lower bound that is higher.
-    QuotaSum sum;
+    QuotaSum sum;  // Of its own tag, in the last round that has covered every group.
+    // The highest total of a later round, with the nested quotas. The maxima of single tags would
+    // count the inodes that have moved between them twice.
+    QuotaSum min_total;
     std::optional<TimePoint> complete_time;  // When the counts of that round had started.
     TimePoint pending_time;                  // When it last had a directory to retag.
   };
@@ -46,9 +47,14 @@ class QuotaCollector {
   bool IsCollector() const;
   Task<Round> RunRound();
   void RecordRound(const Round& round);
-  // Adds the sum of each quota to those of the enclosing ones.
-  QuotaSums SumNestedQuotas() const;
+  // Adds each of `own_sums` to those of the enclosing quotas.
+  QuotaSums SumNestedQuotas(const QuotaSums& own_sums) const;
+  QuotaSums ComputeTotals() const;
   cluster::UpdateQuotas PlanUpdates() const;
+  // Starts to follow the quotas that `quotas_` lacks, and tries to locate them.
+  Task<> AddNewQuotas();
+  // Keeps the previous location after a failure, and removes the quota of a removed `directory`.
+  Task<> UpdateLocation(QuotaId id, fs::InodeNumber directory, Parents& parents);
   // Returns nullopt if `directory` has been removed.
   Task<Result<std::optional<Location>>> LocateDirectory(fs::InodeNumber directory,
                                                         Parents& parents) const;

@@ -48,11 +48,18 @@ class QuotaFarm : public SmallFarm {
     return {};
   }
   Totals Walk(const std::string& path) {
-    const fs::InodeStatus status = Call(0, &PathClient::GetAttributes, path).status;
+    std::set<fs::InodeNumber> counted_inodes;
+    return Walk(path, counted_inodes);
+  }
+  Totals Walk(const std::string& path, std::set<fs::InodeNumber>& counted_inodes) {
+    const fs::Attributes attributes = Call(0, &PathClient::GetAttributes, path);
+    if (!counted_inodes.insert(attributes.inode).second) return {};
+    const fs::InodeStatus& status = attributes.status;
     Totals totals{(status.allocated_bytes + 511) / 512 * 512, 1};
     if (!S_ISDIR(status.mode)) return totals;
     for (const std::string& name : Call(0, &PathClient::ListDirectory, path)) {
-      const Totals child = Walk(fmt::format("{}/{}", path == "/" ? "" : path, name));
+      const Totals child =
+          Walk(fmt::format("{}/{}", path == "/" ? "" : path, name), counted_inodes);
       totals = {totals.first + child.first, totals.second + child.second};
     }
     return totals;
@@ -195,6 +202,43 @@ TEST(QuotaTest, RenameOfALinkOutsideEveryQuotaChangesNothing) {
 
   farm.Move("/show/1", "/free/moved");
   EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+}
+
+TEST(QuotaTest, NewQuotasDoNotKeepAnotherExceeded) {
+  QuotaFarm farm;
+  farm.MakeTree("/show", 0);
+  farm.SetQuota("/show", 0, 4);
+  farm.RunFor(kMaxLag);
+  ASSERT_EQ(farm.TryCreate(1, "/show"), EDQUOT);
+  farm.Call(1, &PathClient::Unlink, "/show/0");
+  for (int second = 0; second < kMaxLag / 1s; ++second, farm.RunFor(1s)) {
+    farm.MakeTree(fmt::format("/job{}", second), 0, 0);
+    farm.SetQuota(fmt::format("/job{}", second), kGiB);
+  }
+  EXPECT_EQ(farm.TryCreate(1, "/show"), 0);
+}
+
+TEST(QuotaTest, IncompleteRoundsCountATreeThatMovesToANestedQuotaOnce) {
+  QuotaFarm farm({.node_count = 5});
+  for (const char* path : {"/show", "/show/final"}) farm.MakeTree(path, 0, 0);
+  farm.MakeTree("/show/shot", 0, 60);
+  farm.SetQuota("/show", kGiB);
+  farm.SetQuota("/show/final", kGiB);
+  const uint64_t expected_count = farm.GetTotals("/show").second;
+  farm.Move("/show/shot", "/show/final/shot");
+  farm.RunFor(1s);
+  // Each restart gives some groups a new primary, which has not counted them yet.
+  const size_t index = farm.GetNodeCount() - 1;
+  uint64_t max_count = 0;
+  for (int round = 0; round < 10; ++round) {
+    farm.KillNode(index);
+    farm.StartNode(index);
+    for (int step = 0; step < 6; ++step, farm.RunFor(500ms)) {
+      const auto usage = farm.GetQuota("/show").usage;
+      if (usage) max_count = std::max(max_count, usage->inode_count);
+    }
+  }
+  EXPECT_EQ(max_count, expected_count);
 }
 
 TEST(QuotaTest, SnapshotsAreNotCounted) {
