@@ -5,6 +5,7 @@
 #include "fs/names/creation.h"
 #include "fs/names/lookup.h"
 #include "fs/names/name_locks.h"
+#include "fs/quotas/quota_rules.h"
 
 namespace wutong::fs {
 namespace {
@@ -79,13 +80,14 @@ Task<Result<>> ApplyRepair(Session& session, const SetLinkCount& repair) {
 // After a crash between the two transactions, the inode is merely still unreachable.
 Task<Result<>> ApplyRepair(Session& session, const ReattachInode& repair) {
   const InodeNumber parent = CO_TRY(co_await EnsureLostAndFound(session));
+  const Inode directory = CO_TRY(co_await LockInodeForRead(session, parent)).GetInode();
   const auto edit = [&](Change&, Inode& inode) {
     inode.status.link_count = 1;
     inode.reattachment_epoch = session.membership.GetMap().epoch;
     inode.is_salvaged = inode.GetHistory().is_excluded = false;
-    if (!inode.IsDirectory()) return;
     inode.parent = parent;
     inode.name = repair.name;
+    InheritQuota(session, inode, directory);
   };
   if (CO_TRY(co_await EditInode(session, repair.inode, repair.version, edit)) == 0) co_return {};
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/edits/snapshot_edits.h"
 #include "cluster/edits/write_sets.h"
 #include "fsck/differing_blocks.h"
 #include "fsck/range_loss.h"
@@ -44,9 +45,26 @@ Task<Result<>> WaitUntilReadyForRepair(CheckSource& source, Epoch min_loss_epoch
                       kRestartTimeout / 1s);
 }
 
+// Makes every snapshot that has started count as damaged. Every node rejoins if that changes one.
+Task<Result<>> MarkSnapshotsDamaged(CheckSource& source) {
+  const cluster::ClusterMap map = CO_TRY(co_await source.GetMap());
+  const auto is_intact = [&map](const cluster::SnapshotRecord& record) {
+    return record.IsPreserved() && !cluster::IsSnapshotDamaged(map, record);
+  };
+  if (std::ranges::none_of(map.snapshots.records, is_intact)) co_return {};
+  // A loss in any group applies to all snapshots. A count of 0 keeps the group's counters.
+  CO_TRY(co_await source.ChangeMap(cluster::DeclareRangesLost{{{GetGroupId(fs::kRootInode), 0}}}));
+  co_return co_await WaitUntilReadyForRepair(source, map.epoch + 1);
+}
+
 // Returns the number of repairs.
 Task<Result<size_t>> RepairFindings(CheckSource& source, const std::vector<Finding>& findings,
                                     const std::function<void(const Finding&)>& report_repair) {
+  // A snapshot has the damage too, and takes a discarded block for a hole or for absent names.
+  const bool affects_snapshots = std::ranges::any_of(findings, [](const Finding& finding) {
+    return !finding.repairs.empty() && finding.kind != FindingKind::kOrphanedBlock;
+  });
+  if (affects_snapshots) CO_TRY(co_await MarkSnapshotsDamaged(source));
   size_t repair_count = 0;
   std::vector<fs::Repair> batch;
   for (const Finding& finding : findings) {
@@ -59,6 +77,8 @@ Task<Result<size_t>> RepairFindings(CheckSource& source, const std::vector<Findi
     }
   }
   CO_TRY(co_await source.ApplyRepairs(std::move(batch)));
+  // One may have started during the repairs.
+  if (affects_snapshots) CO_TRY(co_await MarkSnapshotsDamaged(source));
   co_return repair_count;
 }
 
@@ -102,8 +122,11 @@ Task<Result<LossReport>> TryAssessLoss(CheckSource& source, std::vector<Incarnat
     co_return MakeError(ErrorCode::kUnavailable, "a disk has failed or returned during the scan");
   }
   std::set<BlockNumber> lost_blocks;
+  std::set<GroupId> damaged_groups;
   for (const Finding& finding : report.findings) {
     if (finding.kind == FindingKind::kLostBlock) lost_blocks.insert(finding.block);
+    if (finding.kind == FindingKind::kLostBlock || finding.lost_number_count > 0)
+      damaged_groups.insert(GetGroupId(finding.block));
     if (const GroupId group = GetGroupId(finding.block);
         finding.kind == FindingKind::kUnavailableGroup &&
         !std::ranges::binary_search(loss.groups, group) &&
@@ -118,13 +141,12 @@ Task<Result<LossReport>> TryAssessLoss(CheckSource& source, std::vector<Incarnat
   }
   for (const Finding& finding : report.findings) {
     // For a missing map page, the finding has the first number of the whole map.
-    const auto has_block = [&finding](BlockRange range) {
-      return finding.kind == FindingKind::kMissingBlock
-                 ? GetGroupId(finding.block) == GetGroupId(range.first)
-                 : range.Contains(finding.block);
-    };
+    const bool may_lack_page = finding.kind == FindingKind::kMissingBlock &&
+                               damaged_groups.contains(GetGroupId(finding.block));
+    const auto has_block = [&finding](BlockRange range) { return range.Contains(finding.block); };
     if (!finding.path.empty() &&
-        (lost_blocks.contains(finding.block) || std::ranges::any_of(lost_ranges, has_block) ||
+        (may_lack_page || lost_blocks.contains(finding.block) ||
+         std::ranges::any_of(lost_ranges, has_block) ||
          std::ranges::binary_search(loss.groups, GetGroupId(finding.block)))) {
       loss.paths.insert(finding.path);
       loss.paths.insert(finding.other_paths.begin(), finding.other_paths.end());
@@ -178,7 +200,7 @@ Task<Result<UnverifiedInodes>> AcceptLoss(CheckSource& source, LossReport loss,
   for (int round = 1;; ++round) {
     std::vector<Finding> findings = CO_TRY(co_await CheckFileSystem(source)).findings;
     std::erase_if(findings, [](const Finding& finding) {
-      return finding.kind == FindingKind::kDamagedSnapshot;
+      return finding.kind == FindingKind::kDamagedSnapshot || finding.is_in_unlinked_file;
     });
     if (findings.empty()) findings = CO_TRY(co_await FindUnverifiedInodes(source)).findings;
     if (findings.empty()) break;

@@ -142,6 +142,7 @@ Result<> GroupCheck::CheckInode(const Block& block) {
     inode.extended_attributes.clear();
     inode.inline_data = {};
     inode.first_page = {};
+    inode.GetHistory().is_stub = record.is_stub;
     inode.inline_bucket = {};
     response_.range_owners.push_back({number, block.version, Encode(inode)});
     recorder_.AddResponseBytes(sizeof(RangeOwner) + response_.range_owners.back().encoding.size());

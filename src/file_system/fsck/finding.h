@@ -45,6 +45,7 @@ struct Finding {
   std::vector<std::string> other_paths;  // The other hard links of `affected_inode`.
   // If set, the index has lost this many numbers from `block` on, and no absent disk has them.
   uint64_t lost_number_count = 0;
+  bool is_in_unlinked_file = false;  // It has no repair, and ends with the file's last handle.
 
   bool IsCorruptBlock() const {
     return kind == FindingKind::kLostBlock || kind == FindingKind::kUnreadableBlock;

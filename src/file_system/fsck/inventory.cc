@@ -49,6 +49,7 @@ class ClusterScan {
     CO_TRY(co_await RunForAllGroups(&ClusterScan::ScanRanges));
     CO_TRY(co_await RunForAllGroups(&ClusterScan::CompareGroup));
     inventory_.incomplete_maps = range_table_->FindIncompleteMaps(mapped_bytes_, inventory_);
+    AddDirectoriesOfLostBuckets();
     co_return std::move(inventory_);
   }
 
@@ -187,6 +188,29 @@ class ClusterScan {
                           }
                           return true;
                         });
+  }
+
+  // Gives the findings of corrupt blocks the paths of the directories whose stripes they are in.
+  void AddDirectoriesOfLostBuckets() {
+    for (Finding finding : std::exchange(inventory_.findings, {})) {
+      std::vector<OwnedRangeItem> items;
+      if (finding.IsCorruptBlock() && finding.affected_inode == 0) {
+        range_table_->AppendItems({finding.block, std::max<uint64_t>(finding.lost_number_count, 1)},
+                                  items);
+      }
+      std::set<fs::InodeNumber> directories;
+      for (const OwnedRangeItem& item : items) {
+        if (item.kind != RangeKind::kStripe || item.is_unlinked ||
+            !directories.insert(item.owner).second)
+          continue;
+        if (finding.affected_inode == 0) {
+          finding.affected_inode = item.owner;
+        } else {
+          finding.other_paths.push_back(inventory_.directories.GetPath(item.owner) + "/");
+        }
+      }
+      inventory_.findings.insert(inventory_.findings.end(), std::move(finding));
+    }
   }
 
   std::vector<RangeItem> ListComparedRanges(GroupId group) const {

@@ -26,6 +26,7 @@ struct IncompleteMap {
   fs::InodeNumber file = 0;
   Version version = 0;
   BlockNumber map_range = 0;
+  bool is_stub = false;  // Only snapshots have the file.
 };
 
 // What one scan found. The scan is not a snapshot.

@@ -114,7 +114,7 @@ std::vector<IncompleteMap> RangeTable::FindIncompleteMaps(
     const BlockRange range = std::ranges::min(inode.GetRanges(), {}, [&](BlockRange candidate) {
       return inventory.IsAvailable(candidate.first);
     });
-    maps.push_back({owner.number, owner.version, range.first});
+    maps.push_back({owner.number, owner.version, range.first, inode.GetHistory().is_stub});
   }
   return maps;
 }

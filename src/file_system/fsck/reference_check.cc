@@ -47,7 +47,12 @@ class ReferenceCheck {
     for (const EntryRecord& record : references_.entries) CheckEntry(record);
     CheckDataReferences();
     for (const IncompleteMap& map : inventory_.incomplete_maps) {
-      ReportDamagedFile(map.file, map.map_range, map.version, true, "a map page in the range");
+      if (!map.is_stub) {
+        ReportDamagedFile(map.file, map.map_range, map.version, true, "a map page in the range");
+      } else if (inventory_.IsAvailable(map.map_range)) {
+        AddFinding({FindingKind::kDamagedSnapshot, map.map_range, map.file,
+                    fmt::format("a snapshot lacks a map page of inode {}", map.file)});
+      }
     }
     // An unavailable group may hold the references that seem to be missing.
     if (inventory_.unavailable_groups.empty()) {
@@ -165,7 +170,9 @@ class ReferenceCheck {
     if (is_in_use) {
       finding.affected_inode = file;
       const InodeRecord* inode = FindInode(file);
-      if (damaged_files_.insert(file).second && inode != nullptr) {
+      finding.is_in_unlinked_file =
+          inode != nullptr && inode->link_count == 0 && GetLinks(file).empty();
+      if (damaged_files_.insert(file).second && inode != nullptr && !finding.is_in_unlinked_file) {
         finding.repairs = PlanDeletion(*inode);
       }
     }

@@ -6,7 +6,7 @@
 namespace wutong::node {
 
 // Reaches the cluster through whichever incarnation `node` has at each call.
-class NodeCheckSource final : public fsck::CheckSource {
+class NodeCheckSource : public fsck::CheckSource {
  public:
   explicit NodeCheckSource(Node& node) : node_(node) {}
 
