@@ -9,8 +9,12 @@ import subprocess
 
 import pytest
 
-from local_cluster import (is_process_running, publish_files, run_wutong, verify_files,
+import local_cluster
+from local_cluster import (WUTONG, is_process_running, publish_files, run_wutong, verify_files,
                            wait_until)
+from posix_support import requires_release
+
+RELEASE_0_2_1 = WUTONG.parent / "wutong-0.2.1"
 
 
 class Machine:
@@ -162,6 +166,51 @@ def test_paused_node_resumes_after_its_deletion(machines, is_ephemeral):
         assert "wutong node rekey" in (d.directory / "run/log").read_text()
     else:
         wait_until(lambda: "wutong node rekey" in d.run_command("status", check=False).stdout)
+
+
+@requires_release(RELEASE_0_2_1)
+def test_controller_restored_with_its_earlier_release_drops_no_quota(machines, monkeypatch):
+    a, b, c = machines[:3]
+    backup_directory = a.directory.with_name("backup")
+
+    def start_nodes(program, *started_machines):
+        monkeypatch.setattr(local_cluster, "WUTONG", program)
+        for machine in started_machines:
+            machine.run_command("node", "start")
+
+    def copy_system_disk(source_directory, target_directory):
+        for name in ("etc", "data"):
+            shutil.rmtree(target_directory / name, ignore_errors=True)
+            shutil.copytree(source_directory / name, target_directory / name)
+
+    def has_old_controller_met_a_later_map():
+        return any("upgrade the controllers" in log or "restoring a node's map" in log
+                   for log in [(machine.directory / "run/log").read_text() for machine in (a, b)])
+
+    monkeypatch.setattr(local_cluster, "WUTONG", RELEASE_0_2_1)
+    a.configure_node("init", "--set", "has_disk=false", "--set", "initial_storage_node_count=2")
+    start_nodes(RELEASE_0_2_1, a)
+    for machine in (b, c):
+        machine.join_cluster(a, "--set", "is_controller=false", "--set", "stop_timeout_seconds=2")
+    a.wait_for_nodes(dict.fromkeys("abc", "up"))
+    for machine in (c, b, a):
+        machine.run_command("node", "stop")
+    copy_system_disk(a.directory, backup_directory)
+
+    start_nodes(WUTONG, a, b, c)
+    a.wait_for_nodes(dict.fromkeys("abc", "up"))
+    wait_until(lambda: not run_wutong("quota", "set", b.mount, "--size=1G", check=False).returncode)
+    for machine in (c, b, a):
+        machine.run_command("node", "stop", "--force")
+    copy_system_disk(backup_directory, a.directory)
+    start_nodes(RELEASE_0_2_1, a)
+    start_nodes(WUTONG, b, c)
+    wait_until(has_old_controller_met_a_later_map)
+    a.kill_node()
+
+    start_nodes(WUTONG, a)
+    b.wait_for_nodes(dict.fromkeys("abc", "up"))
+    assert len(json.loads(run_wutong("quota", "list", b.mount, "--json").stdout)) == 1
 
 
 def test_cluster_grows_and_survives_replacement_of_first_controller(machines):

@@ -122,8 +122,12 @@ struct HeartbeatRequest {
 
 // Both parts are empty if no later epoch was committed in time. Each buffer is compressed.
 struct WatchMapResponse {
+  static constexpr size_t kBaseFieldCount = 2;
+
   Buffer snapshot;             // A tagged MapDelta from the empty map.
   std::vector<Buffer> deltas;  // Tagged MapDeltas, from the requested epoch on.
+  // With `snapshot`: the highest that the controller supports. Releases before 0.3.1 send 0.
+  uint32_t max_feature_level = 0;
 };
 
 // Answered as soon as an epoch after `epoch` is committed.

@@ -10,9 +10,14 @@
 namespace wutong::security {
 
 struct NodeClaim {
+  static constexpr size_t kBaseFieldCount = 3;
+
   std::string client_key;
   std::string server_key;
   Address server_address;  // Empty if the client's keyring lacks the address that it dialed.
+  // The keyring version of an ephemeral client, which exits if its key is revoked. It only selects
+  // the refusal: a server with an earlier keyring cannot know of a revocation.
+  uint64_t ephemeral_keyring_version = 0;
 };
 struct SharedKeyClaim {};
 // Selects the secret that both sides prove in the handshake.

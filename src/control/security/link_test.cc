@@ -211,6 +211,18 @@ TEST_F(LinkTest, RevocationEndsOpenConnections) {
   }
 }
 
+TEST_F(LinkTest, OnlyALaterKeyringReportsAnEphemeralKeyAsRevoked) {
+  const Credentials credentials = GenerateCredentials(keys_.credentials[0].cluster_id);
+  cluster::KeyRecord& record = keys_.keyring.records["4"] =
+      credentials.MakeKeyRecord(GetAddress(kSpareIndex), /*is_controller=*/false);
+  record.is_ephemeral = true;
+  ++keys_.keyring.version;
+  StartNode(kSpareIndex, credentials);
+  EXPECT_EQ(rpc::GetRefusal(Call(kSpareIndex, 0).error()), rpc::Refusal::kInvalidHandshake);
+  RevokeKey(kSpareIndex, 0);
+  EXPECT_EQ(rpc::GetRefusal(Call(kSpareIndex, 0).error()), rpc::Refusal::kUnknownKey);
+}
+
 TEST_F(LinkTest, SendsNoRequestToRevokedNodeOnOpenConnection) {
   ASSERT_TRUE(Call(3, 0));
   ASSERT_TRUE(Call(1, 3));

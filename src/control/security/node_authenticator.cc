@@ -106,8 +106,12 @@ class ClientSession final : public NodeSession {
       // With a wrong key, the handshake only makes the server state its own.
       server_key_ = record != nullptr ? record->link_key : GetKeys().GetOwnLinkKey();
     }
-    const NodeClaim claim{GetKeys().GetOwnLinkKey(), server_key_,
-                          record != nullptr ? address_ : Address()};
+    NodeClaim claim{GetKeys().GetOwnLinkKey(), server_key_,
+                    record != nullptr ? address_ : Address()};
+    if (const cluster::KeyRecord* own = GetKeys().FindByKey(claim.client_key);
+        own != nullptr && own->is_ephemeral) {
+      claim.ephemeral_keyring_version = GetKeys().GetKeyring().version;
+    }
     std::string secret = TRY(DeriveLinkSecret(GetKeys(), server_key_, claim));
     return StartClient(claim, std::move(secret));
   }
@@ -171,6 +175,12 @@ class ServerSession final : public NodeSession {
     }
     const auto* claim = std::get_if<NodeClaim>(&claim_);
     if (claim == nullptr) return DeriveSharedKeySecret(GetKeys());
+    if (GetKeys().FindByKey(claim->client_key) == nullptr &&
+        claim->ephemeral_keyring_version > GetKeys().GetKeyring().version) {
+      return MakeRefusal(rpc::Refusal::kInvalidHandshake,
+                         "the server has keyring version {}, which predates the node's key",
+                         GetKeys().GetKeyring().version);
+    }
     std::ignore = TRY(GetNodeRole(GetKeys(), claim->client_key));
     if (claim->server_key != GetKeys().GetOwnLinkKey() ||
         (!claim->server_address.empty() && claim->server_address != own_address_)) {

@@ -172,7 +172,7 @@ void ActiveController::AdvanceTickBeyond(uint64_t known_tick) {
   if (known_tick <= draft_.tick || draft_.groups.empty()) return;
   Log(LogLevel::kWarning, "a node has used tick {}, but this controller has tick {}; advancing it",
       known_tick, draft_.tick);
-  draft_.tick = known_tick + kCounterJump;
+  SkipToTick(draft_, known_tick + kCounterJump);
   // The write counters are old too. A running node offers those that it has witnessed if it
   // rejoins.
   for (const auto& [id, node] : draft_.nodes) {
@@ -354,7 +354,7 @@ void ActiveController::EndIncarnationsBeforeLoss() {
 void ActiveController::Restore(ClusterMap map) {
   Log(LogLevel::kWarning, "the consensus store has lost epochs after {}; restoring a node's map",
       term_.GetMap().epoch);
-  map.tick = std::max(map.tick, draft_.tick);
+  SkipToTick(map, std::max(map.tick, draft_.tick));
   draft_ = std::move(map);
   ImportLocalKeyring();
   if (options_.keyring != nullptr) KeepOwnRole(draft_.keyring, *options_.keyring);

@@ -249,6 +249,7 @@ WatchMapResponse ControllerTerm::GetChangesSince(Epoch epoch) {
   } else {
     if (snapshot_.empty()) snapshot_ = CompressBuffer(EncodeSnapshot(map_));
     response.snapshot = snapshot_;
+    response.max_feature_level = rpc::SupportedVersions::feature_levels.max;
   }
   return response;
 }

@@ -36,6 +36,13 @@ bool DoAllDataDisksMatch(const ClusterMap& map, const auto& predicate) {
 
 }  // namespace
 
+void SkipToTick(ClusterMap& map, uint64_t tick) {
+  for (auto& [id, node] : map.nodes) {
+    if (node.IsInMaintenance()) node.maintenance_end_tick += tick - map.tick;
+  }
+  map.tick = tick;
+}
+
 size_t CountRequiredGroups(const DiskStatus& disk) {
   return disk.groups.empty() ? 0 : disk.groups.back().first + 1;
 }
@@ -63,6 +70,9 @@ Result<> MapVerifier::RecordJoin(const JoinRequest& request, TimePoint now) {
                        "the disk of node {:?} belongs to cluster {:016x}, not to {:016x}", name,
                        map->cluster_id, newest.cluster_id);
     }
+    // Either program would have dropped the fields of a higher level.
+    TRY(CheckFeatureLevel(*map, request.identity.feature_levels));
+    TRY(CheckFeatureLevel(*map, rpc::SupportedVersions::feature_levels));
     ConsiderMap(request, now);
   } else {
     for (const DiskDeclaration& disk : request.disks) {
@@ -294,7 +304,7 @@ std::optional<ClusterMap> MapVerifier::Update(TimePoint now) {
     map->epoch = std::max(highest_offered_epoch_, stored_.epoch) + kCounterJump;
     if (stored_.groups.empty()) map->epoch = GetNextGenerationEpoch(map->epoch);
     BeginLineageSegment(*map, base_epoch, term_id_);
-    map->tick = std::max(map->tick, stored_.tick) + kCounterJump;
+    SkipToTick(*map, std::max(map->tick, stored_.tick) + kCounterJump);
     map->last_incarnation =
         std::max(map->last_incarnation, stored_.last_incarnation) + kCounterJump;
   }

@@ -12,6 +12,9 @@ namespace wutong::cluster {
 // Nodes persist each epoch within seconds and the tick within an hour; this many ticks are 12 days.
 inline constexpr uint64_t kCounterJump = uint64_t{1} << 20;
 
+// Raises `map.tick` to `tick`, although no time has passed. A maintenance keeps its remaining time.
+void SkipToTick(ClusterMap& map, uint64_t tick);
+
 // The number of groups that a map needs to describe everything on a disk, or on the online ones of
 // `disks`.
 size_t CountRequiredGroups(const DiskStatus& disk);
@@ -30,7 +33,8 @@ class MapVerifier {
         initial_tick_(stored.tick),
         is_verified_(stored.groups.empty()) {}
 
-  // Fails with kInvalidArgument if the node belongs to another cluster.
+  // Fails with kInvalidArgument if the node belongs to another cluster, or offers a map whose
+  // feature level it or this program lacks.
   Result<> RecordJoin(const JoinRequest& request, TimePoint now);
   // Records a heartbeat of a live incarnation that has installed no epoch after the stored one.
   void RecordRunningNode() {

@@ -36,6 +36,35 @@ TEST(MapVerifierTest, RestoresMapOfNodeWhoseDiskIsNotOpen) {
   EXPECT_FALSE(IsLaterMapRestored(DiskState::kOnline));
 }
 
+JoinRequest MakeOffer(uint32_t map_feature_level) {
+  ClusterMap map{.epoch = 10, .cluster_id = 1, .tick = 100, .feature_level = map_feature_level};
+  map.nodes = {{0, {.name = "a"}}, {1, {.name = "b", .maintenance_end_tick = 150}}};
+  map.groups.emplace_back();
+  return {.identity = {.name = "a"}, .persisted_map = map};
+}
+
+TEST(MapVerifierTest, RestoresNoMapOfWhichAProgramMayHaveDroppedFields) {
+  const uint32_t level = rpc::SupportedVersions::feature_levels.max;
+  JoinRequest old_node_request = MakeOffer(level);
+  --old_node_request.identity.feature_levels.max;
+  JoinRequest new_node_request = MakeOffer(level + 1);
+  ++new_node_request.identity.feature_levels.max;
+  const ClusterMap stored;
+  MapVerifier verifier(stored, /*keyring=*/nullptr, /*term_id=*/1);
+  EXPECT_FALSE(verifier.RecordJoin(old_node_request, TimePoint()));
+  EXPECT_FALSE(verifier.RecordJoin(new_node_request, TimePoint()));
+  EXPECT_FALSE(verifier.Update(TimePoint() + 1min));
+}
+
+TEST(MapVerifierTest, RestoreKeepsTheRemainingTimeOfAMaintenance) {
+  const ClusterMap stored;
+  MapVerifier verifier(stored, /*keyring=*/nullptr, /*term_id=*/1);
+  ASSERT_TRUE(verifier.RecordJoin(MakeOffer(kDiskMapFeatureLevel), TimePoint()));
+  const ClusterMap map = verifier.Update(TimePoint() + 1min).value();
+  EXPECT_FALSE(map.nodes.at(0).IsInMaintenance());
+  EXPECT_EQ(map.nodes.at(1).maintenance_end_tick, map.tick + 50);
+}
+
 class FixedKeyring : public LocalKeyring {
  public:
   const Keyring& GetKeyring() const override { return keyring_; }

@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kMaxNameLength = 255;
 constexpr Duration kProbeRoundTime = 5s;
+constexpr Duration kOldControllerRetryInterval = 3s;
 
 Result<> CheckOptions(const JoinOptions& options) {
   if (options.name.empty() || options.name.size() > kMaxNameLength) {
@@ -103,6 +104,18 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
   }
   if (persisted && IsAncestor(*persisted, map)) persisted.reset();
   co_await options.disks->CheckSavedMaps(map, &persisted);
+  // A program drops the fields of a map that it does not know, and a restore would commit the rest.
+  if (persisted) {
+    CO_TRY(CheckFeatureLevel(*persisted, rpc::SupportedVersions::feature_levels));
+    if (persisted->feature_level > std::max(map.feature_level, fetched.max_feature_level)) {
+      Log(LogLevel::kWarning,
+          "cannot join: the controller at {} runs an earlier release, and has lost the cluster map "
+          "of feature level {}; upgrade the controllers",
+          link->GetAddress(link->GetActiveIndex()), persisted->feature_level);
+      co_await Sleep(kOldControllerRetryInterval);
+      co_return nullptr;
+    }
+  }
   request.witnessed_counters =
       co_await LoadWitnessedCounters(options, persisted ? *persisted : map);
   request.disks = options.disks->DeclareForJoin();
