@@ -3,17 +3,20 @@
 import contextlib
 import errno
 import fcntl
+import functools
 import json
+import multiprocessing
 import os
 import shutil
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from local_cluster import LAST_RELEASE, WUTONG, wait_until
-from posix_support import get_errno, requires_release, run_command
+from local_cluster import LAST_RELEASE, WUTONG, is_process_running, run_wutong, wait_until
+from posix_support import get_errno, requires_release, run_command, select_size
 from remote_interpreter import RemoteInterpreter
 
 
@@ -32,29 +35,34 @@ def wait_for_fence(cluster):
     wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
 
 
-def is_next_program_ready(cluster):
+def is_next_program_ready(cluster, index):
     try:
-        return cluster.is_node_ready(2)
-    except (FileNotFoundError, ConnectionRefusedError):
+        return cluster.is_node_ready(index)
+    except (OSError, json.JSONDecodeError):
         return False
 
 
 @contextlib.contextmanager
-def keep_node_between_programs(cluster, directory):
+def keep_node_between_programs(cluster, directory, index=2):
     program = directory / "stopping-wutong"
-    program.write_text(
-        f'#!/bin/sh\n[ "$1" != continue-node ] || kill -STOP $$\nexec {WUTONG} "$@"\n')
+    program.write_text(f"""#!{sys.executable}
+import os, signal, sys
+if sys.argv[1] == "continue-node":
+    os.kill(os.getpid(), signal.SIGSTOP)
+os.execv("{WUTONG}", sys.argv)
+""")
     program.chmod(0o755)
-    pid = cluster.get_pid(2)
+    pid = cluster.get_pid(index)
     request = {"command": "restart", "program": str(program),
-               "config": str(cluster.get_config_path(2))}
-    assert "error" not in cluster.send_admin_request(2, json.dumps(request).encode())
+               "config": str(cluster.get_config_path(index))}
+    assert "error" not in cluster.send_admin_request(index, json.dumps(request).encode())
     wait_until(lambda: "T (stopped)" in Path(f"/proc/{pid}/status").read_text())
     try:
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
-    wait_until(lambda: is_next_program_ready(cluster), interval=0.005)
+    wait_until(lambda: not is_process_running(pid) or is_next_program_ready(cluster, index),
+               interval=0.005)
 
 
 @pytest.mark.parametrize("splits_range", [False, True])
@@ -197,3 +205,73 @@ def test_sendfile_reaches_size_that_peer_has_set_meanwhile(cluster, local_direct
             cluster.start_node(2)
         copy = "os.sendfile(os.memfd_create('copy'), file.fileno(), 3, 100)"
         assert reader.evaluate_expression(copy) == "4"
+
+
+def test_stop_during_restart_releases_locks(create_cluster, local_directory):
+    cluster = create_cluster(settings={"stop_timeout_seconds": 240})
+    peer, _, local = (mount / "lock" for mount in cluster.mounts)
+    peer.touch()
+    with RemoteInterpreter(local, "rb") as holder, RemoteInterpreter(peer, "rb") as waiter:
+        evaluate_steps(holder, "fcntl.flock(file, fcntl.LOCK_EX)")
+        with keep_node_between_programs(cluster, local_directory):
+            cluster.signal_node(2, signal.SIGTERM)
+        wait_until(lambda: not cluster.is_node_running(2))
+        waiter.send_expression("fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)")
+        assert waiter.read_result(timeout=20) == "None"  # The reservation would last for 30 s.
+
+
+@pytest.mark.parametrize("event", ["restart"])
+def test_mount_ends_if_cluster_was_restored_meanwhile(create_cluster, local_directory, event):
+    cluster = create_cluster(4, settings={"crash_timeout_seconds": 600, "3:has_disk": False,
+                                          "stop_timeout_seconds": 1})
+    servers = (0, 1, 2)
+    cluster.stop_node(3)
+    cluster.kill_nodes(*servers)
+    for index in servers:
+        cluster.back_up_node(index)
+    cluster.start()
+    (cluster.mounts[3] / "scratch").mkdir()
+    with RemoteInterpreter("/dev/null") as job, contextlib.ExitStack() as stack:
+        evaluate_steps(job, f"os.chdir('{cluster.mounts[3]}/scratch')")
+        if event == "restart":
+            stack.enter_context(keep_node_between_programs(cluster, local_directory, 3))
+        else:
+            cluster.kill_nodes(3)
+        if event == "crash without map":
+            shutil.rmtree(cluster.get_data_directory(3) / "map")
+        cluster.erase_nodes(*servers)
+        for index in servers:
+            cluster.restore_node(index)
+        cluster.launch_nodes(*servers)
+        stack.close()
+        cluster.start()
+        assert job.evaluate_expression("os.listdir()") == "ENOTCONN"
+    assert os.listdir(cluster.mounts[3]) == []
+
+
+def publish_until_failure(directory, prefix):
+    """Returns the names of the files whose close has succeeded."""
+    names = []
+    with contextlib.suppress(OSError):
+        while True:
+            name = f"{prefix}.{len(names)}"
+            (directory / name).write_bytes(b"frame")
+            names.append(name)
+    return names
+
+
+def test_stop_lists_no_closed_file_as_interrupted(create_cluster):
+    cluster = create_cluster(settings={"stop_timeout_seconds": 1800})
+    peer, _, mount = cluster.mounts
+    closed_paths = set()
+    for round_index in range(select_size(4, 25)):
+        prefixes = [f"{round_index}.{index}" for index in range(32)]
+        with multiprocessing.Pool(len(prefixes)) as pool:
+            jobs = pool.map_async(functools.partial(publish_until_failure, mount), prefixes, 1)
+            wait_until(lambda: cluster.get_metrics(2)["fuse_flush_requests_total"] > 300)
+            cluster.signal_node(2, signal.SIGTERM)
+            closed_paths |= {f"/{name}" for names in jobs.get(180) for name in names}
+        wait_until(lambda: not cluster.is_node_running(2), timeout=180)
+        cluster.start()
+    failures = json.loads(run_wutong("interrupted", peer, "--json").stdout)
+    assert not {file["path"] for failure in failures for file in failure["files"]} & closed_paths

@@ -37,6 +37,11 @@ class RequestDispatcher final : public fs::KernelCache {
   std::vector<FuseNodeId> ListMappedFiles();
   // Whether a file is open for writing, or one is being opened or released.
   bool HasWriters() const { return handle_change_count_ > 0 || handles_.HasWriters(); }
+  bool HasUnansweredFlush() const {
+    return std::ranges::any_of(unanswered_requests_, [](const Request& request) {
+      return request.header.opcode == FUSE_FLUSH;
+    });
+  }
   int64_t GetRefusedWritebackCount() const { return files_.GetRefusedWritebackCount(); }
   ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
   LockHolders& GetLockHolders() { return holders_; }

@@ -22,6 +22,7 @@ namespace wutong::daemon {
 namespace {
 
 constexpr Duration kSynchronizeTimeout = 10s;
+constexpr Duration kReleaseTimeout = 1s;
 constexpr Duration kEtcdRestartTimeout = 8s;
 constexpr Duration kEtcdRetryInterval = 200ms;
 
@@ -72,7 +73,7 @@ Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*re
   const TimePoint deadline = context.loop.GetTime() + kFinalFlushTimeout;
   bool are_writes_saved =
       (co_await context.mount.WriteBackMappings(kFinalFlushTimeout)).has_value();
-  context.mount.Disconnect();
+  co_await context.mount.DisconnectAfterReleases(kReleaseTimeout);
   const bool had_unflushed_files = context.node.GetFileSystem().HasUnflushedFiles();
   const std::optional<Result<>> flush = co_await RunWithTimeout(
       context.node.SynchronizeClosingFiles(), deadline - context.loop.GetTime());
@@ -84,6 +85,7 @@ Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*re
 // The synchronization starts at once, while the files that the unmount closes are still open.
 Task<Result<monitor::Json>> RemoveMount(AdminContext context, monitor::Json /*request*/) {
   const Result<> write_back = co_await context.mount.WriteBackMappings(kSynchronizeTimeout);
+  co_await context.mount.DisconnectAfterReleases(kReleaseTimeout);
   CO_TRY(context.mount.Unmount());
   Result<monitor::Json> result = co_await WaitForFlush(context.node.SynchronizeClosingFiles());
   if (!write_back) result = std::unexpected(write_back.error());

@@ -218,11 +218,23 @@ Task<> LeaveForRestart(node::Node& node, etcd::EtcdSupervisor* etcd) {
   co_await StopEtcd(etcd);
 }
 
+// Peers would otherwise wait until the reservation of a restart expires.
+Task<> WaitForEndOfReservation(node::Node& node) {
+  for (;; co_await Sleep(10ms)) {
+    const cluster::Membership* const membership = FindMembership(&node);
+    if (membership != nullptr &&
+        membership->GetMap().nodes.at(membership->GetNodeId()).restart.state !=
+            cluster::RestartReservation::State::kActive) {
+      co_return;
+    }
+  }
+}
+
 // Also returns, with true, once the node has left the cluster for a restart.
 Task<Result<bool>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& node,
                                      NodeMount& mount, Restarter& restarter,
                                      etcd::EtcdSupervisor* etcd, std::chrono::seconds stop_timeout,
-                                     host::Path marker_path) {
+                                     host::Path marker_path, bool is_restarted) {
   unlink(marker_path.c_str());
   Event stop_requested;
   TaskScope signal_scope(loop);
@@ -241,9 +253,13 @@ Task<Result<bool>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::No
     co_return true;
   }
   Log(LogLevel::kInfo, "stopping; SIGINT stops without waiting");
+  if (is_restarted && !node.IsReady()) {
+    co_await RunUntil(RunWithTimeout(WaitForEndOfReservation(node), stop_timeout / 4),
+                      WaitForInterrupt(loop));
+  }
   // The default exceeds one failover, and keeps the whole stop within the unit's TimeoutStopSec.
   const bool has_mapped_stores = !co_await mount.WriteBackMappings(stop_timeout / 2 + 1s);
-  mount.Disconnect();
+  co_await mount.DisconnectAfterReleases(Duration(stop_timeout) / 30);
   bool are_writes_saved = true;
   const auto outcome = co_await RunUntil(
       RunWithTimeout(LeaveCluster(node, etcd, marker_path, has_mapped_stores, are_writes_saved),
@@ -258,8 +274,8 @@ Task<Result<bool>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::No
 }
 
 // Sets `handover` instead of stopping, after `wutong node restart`.
-Result<bool> RunNode(config::NodeConfig config, std::optional<SavedNode> saved,
-                     std::optional<Restarter::Handover>& handover) {
+Result<bool> RunNode(config::NodeConfig config, const host::Path& config_path,
+                     std::optional<SavedNode> saved, std::optional<Restarter::Handover>& handover) {
   real_runtime::OwnedDescriptor keeper =
       saved ? real_runtime::OwnedDescriptor() : ConnectToKeeper(config.runtime_directory);
   TRY(ReserveMountPoint(config));
@@ -314,14 +330,14 @@ Result<bool> RunNode(config::NodeConfig config, std::optional<SavedNode> saved,
        unverified_nodes});
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.
-  NodeMount mount(loop, node->GetFileSystem(), config, exit_reporter,
-                  keys->GetCredentials().cluster_id);
+  NodeMount mount(loop, *node, config, exit_reporter, keys->GetCredentials().cluster_id);
   if (saved && saved->mount) {
     node->GetFileSystem().RestoreFiles(std::move(saved->files));
     TRY(mount.ContinueMount(*saved->mount));
   } else {
     TRY(mount.MountAtStart(std::move(keeper)));
   }
+  const bool is_restarted = saved.has_value();
   saved.reset();
   Monitor monitor(loop, *node, mount.GetStatistics(), config);
   monitor.priority = priority;
@@ -338,15 +354,27 @@ Result<bool> RunNode(config::NodeConfig config, std::optional<SavedNode> saved,
   const Result<bool> are_writes_saved =
       loop.RunTask(ServeUntilStopped(loop, *node, mount, restarter, resources.etcd.get(),
                                      std::chrono::seconds(config.stop_timeout_seconds),
-                                     config.runtime_directory / kUnsavedWritesFile));
-  if (are_writes_saved) handover = std::move(restarter.GetHandover());
-  if (handover) exit_reporter.StopChild();
-  return are_writes_saved;
+                                     config.runtime_directory / kUnsavedWritesFile, is_restarted));
+  if (are_writes_saved) {
+    handover = std::move(restarter.GetHandover());
+  } else if (are_writes_saved.error().code == ErrorCode::kConflict && mount.IsInherited() &&
+             !node->IsReady()) {
+    // Only a new process has none of that mount's state.
+    Log(LogLevel::kError, "starting again with a new mount, because the first join has failed: {}",
+        are_writes_saved.error().message);
+    mount.Disconnect();
+    SetStopSignalsBlocked(true);
+    handover = {std::filesystem::read_symlink("/proc/self/exe"), config_path};
+  }
+  if (!handover) return are_writes_saved;
+  exit_reporter.StopChild();
+  return true;
 }
 
 }  // namespace
 
-Result<bool> RunDaemon(config::NodeConfig config, std::optional<int> saved_state_fd) {
+Result<bool> RunDaemon(config::NodeConfig config, const host::Path& config_path,
+                       std::optional<int> saved_state_fd) {
   std::optional<SavedNode> saved;
   if (saved_state_fd) saved = TRY(LoadSavedNode(*saved_state_fd));
   SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
@@ -360,7 +388,8 @@ Result<bool> RunDaemon(config::NodeConfig config, std::optional<int> saved_state
       saved ? real_runtime::OwnedDescriptor(saved->pid_file_fd)
             : TRY(host::LockPidFile(config.runtime_directory / kPidFile));
   std::optional<Restarter::Handover> handover;
-  const bool are_writes_saved = TRY(RunNode(std::move(config), std::move(saved), handover));
+  const bool are_writes_saved =
+      TRY(RunNode(std::move(config), config_path, std::move(saved), handover));
   if (!handover) return are_writes_saved;
   handover->saved.pid_file_fd = pid_file.Get();
   return std::unexpected(

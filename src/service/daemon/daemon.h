@@ -13,7 +13,8 @@ namespace wutong::daemon {
 // Runs a node in this process, until SIGTERM, SIGINT or a failure. Returns whether the writes to
 // its open files were saved. After `wutong node restart`, it executes the next program instead,
 // which gets a `saved_state_fd`.
-Result<bool> RunDaemon(config::NodeConfig config, std::optional<int> saved_state_fd = {});
+Result<bool> RunDaemon(config::NodeConfig config, const host::Path& config_path,
+                       std::optional<int> saved_state_fd = {});
 
 // Lets this controller bootstrap a cluster, together with the others in `config.controllers`.
 Result<> PrepareNewCluster(const config::NodeConfig& config);

@@ -1,5 +1,6 @@
 #include "daemon/node_mount.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <fstab.h>
 
@@ -105,6 +106,8 @@ Result<> NodeMount::MountAtStart(real_runtime::OwnedDescriptor keeper) {
     if (crashed) {
       Log(LogLevel::kInfo, "continuing the mount at {:?} after a crash: open_files={} requests={}",
           mount_point.native(), crashed->files.files.size(), crashed->mount.requests.size());
+      is_inherited_ = true;
+      node_.ContinueHistory(crashed->mount.position);
       file_system_.RestoreFiles(std::move(crashed->files));
       mounts_.push_back(
           TRY(fuse::RecoverMount(loop_, file_system_, MakeOptions(mount_point), *crashed)));
@@ -143,10 +146,13 @@ fuse::MountOptions NodeMount::MakeOptions(const host::Path& mount_point) const {
           .nested_mount_path = config_.runtime_directory / kNestedMountFile,
           .crash = {std::chrono::seconds(config_.crash_timeout_seconds),
                     fmt::format("{} {}", cluster_id_, config_.allows_other_users),
-                    std::bind_front(CreateKeeperSocket, config_.runtime_directory)}};
+                    std::bind_front(CreateKeeperSocket, config_.runtime_directory)},
+          .get_position = std::bind_front(&node::Node::GetHistoryPosition, &node_)};
 }
 
 Result<> NodeMount::ContinueMount(const fuse::SavedMount& saved) {
+  is_inherited_ = true;
+  node_.ContinueHistory(saved.position);
   mount_point_ = saved.mount_point;
   mounts_.push_back(
       TRY(fuse::ContinueMount(loop_, file_system_, MakeOptions(mount_point_), saved)));
@@ -229,6 +235,14 @@ void NodeMount::Disconnect() {
   const bool was_mounted = mounts_.back()->IsMounted();
   mounts_.back()->Disconnect();
   if (was_mounted) exit_reporter_.RecordInvalidation();
+}
+
+Task<> NodeMount::DisconnectAfterReleases(Duration timeout) {
+  if (is_restarting_) co_return;
+  const absl::Cleanup disconnect = [this] { Disconnect(); };
+  if (fuse::Mount* const mount = FindConnectedMount()) {
+    co_await RunWithTimeout(mount->WaitForReleases(), timeout);
+  }
 }
 
 Result<> NodeMount::Unmount() {

@@ -8,6 +8,7 @@
 #include "fs/node_file_system.h"
 #include "fuse_linux/connection/mount.h"
 #include "fuse_linux/connection/saved_mount.h"
+#include "node/node.h"
 
 namespace wutong::daemon {
 
@@ -28,11 +29,10 @@ Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& c
 // system's incarnation has ended.
 class NodeMount {
  public:
-  NodeMount(real_runtime::RealEventLoop& loop, fs::NodeFileSystem& file_system,
-            const config::NodeConfig& config, const ExitReporter& exit_reporter,
-            uint64_t cluster_id)
+  NodeMount(real_runtime::RealEventLoop& loop, node::Node& node, const config::NodeConfig& config,
+            const ExitReporter& exit_reporter, uint64_t cluster_id)
       : loop_(loop),
-        file_system_(file_system),
+        node_(node),
         config_(config),
         exit_reporter_(exit_reporter),
         cluster_id_(cluster_id) {}
@@ -45,6 +45,8 @@ class NodeMount {
   Result<> MountAtStart(real_runtime::OwnedDescriptor keeper);
   // Replaces that if the node's previous program has handed its mount over.
   Result<> ContinueMount(const fuse::SavedMount& saved);
+  // Whether either has continued the mount of a previous process.
+  bool IsInherited() const { return is_inherited_; }
   // Returns null if there is none.
   fuse::Mount* FindConnectedMount();
   // Calls Mount::HandOver of that. No mount can be added or removed afterwards.
@@ -57,6 +59,8 @@ class NodeMount {
   Task<Result<>> WriteBackMappings(Duration timeout);
   // Leaves a dead mount, which keeps programs out of the local directory until the next start.
   void Disconnect();
+  // The same after Mount::WaitForReleases, `timeout` or a cancellation. A restart prevents it.
+  Task<> DisconnectAfterReleases(Duration timeout);
   Result<> Unmount();
   bool IsRestoringViews() const { return !mounts_.empty() && mounts_.back()->IsRestoringViews(); }
   bool IsUpdatingCaches() const { return !mounts_.empty() && mounts_.back()->IsUpdatingCaches(); }
@@ -71,13 +75,15 @@ class NodeMount {
   Result<> CheckNotRestarting() const;
 
   real_runtime::RealEventLoop& loop_;
-  fs::NodeFileSystem& file_system_;
+  node::Node& node_;
+  fs::NodeFileSystem& file_system_ = node_.GetFileSystem();
   const config::NodeConfig& config_;
   const ExitReporter& exit_reporter_;
   const uint64_t cluster_id_;
   std::shared_ptr<fuse::RequestStatistics> statistics_ =
       std::make_shared<fuse::RequestStatistics>();
   host::Path mount_point_;
+  bool is_inherited_ = false;
   bool is_restarting_ = false;
   // Only the last can be mounted. The others are kept, because their requests may be in progress.
   std::vector<std::unique_ptr<fuse::Mount>> mounts_;

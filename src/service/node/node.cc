@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/map/map_lineage.h"
 #include "runtime/combinators.h"
 #include "usage/quota_service.h"
 #include "usage/usage_scan.h"
@@ -38,6 +39,32 @@ std::vector<Address> ListControllers(const cluster::ClusterMap& map) {
     if (record.is_controller) addresses.push_back(record.address);
   }
   return addresses;
+}
+
+fs::HistoryPosition MakeHistoryPosition(const cluster::ClusterMap& map, uint64_t tick) {
+  const auto segment = map.lineage.empty() ? cluster::LineageSegment() : map.lineage.back();
+  return {segment.base_epoch, segment.first_epoch, segment.term_id, map.epoch, tick};
+}
+
+// JoinCluster's check for a rejoin does not fit. It needs the whole map, and counts the floors of
+// the disks, which can exceed the tick of a fence that has waited for no lease.
+Result<> CheckPositionIsInHistory(const fs::HistoryPosition& position,
+                                  const cluster::Membership& membership) {
+  if (position.first_epoch == 0) return {};
+  cluster::ClusterMap previous;
+  previous.epoch = position.epoch;
+  previous.lineage = {{position.base_epoch, position.first_epoch, position.term_id}};
+  const cluster::ClusterMap& map = membership.GetMap();
+  // The present tick may have caught up since the fence. A node that was removed has no fence tick.
+  const uint64_t fence_tick = map.nodes.at(membership.GetNodeId()).fence_tick;
+  if (cluster::FindLastSharedEpoch(previous, map) == position.epoch &&
+      position.tick <= (fence_tick != 0 ? fence_tick : membership.GetTick())) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict,
+                   "the cluster was restored to a state before epoch {} or tick {}, which the "
+                   "mount has used, so its open files are invalid",
+                   position.epoch, position.tick);
 }
 
 }  // namespace
@@ -94,6 +121,18 @@ Task<Error> Node::WaitForFailure() {
 void Node::RecordFailure(Error error) {
   failure_ = std::move(error);
   state_changed_.NotifyAll();
+}
+
+void Node::ContinueHistory(fs::HistoryPosition position) {
+  CHECK(!disk_controllers_);
+  continues_history_ = true;
+  previous_position_ = position;
+}
+
+fs::HistoryPosition Node::GetHistoryPosition() const {
+  if (!incarnation_) return previous_position_;
+  const cluster::Membership& membership = *incarnation_->membership;
+  return MakeHistoryPosition(membership.GetMap(), membership.GetTick());
 }
 
 Task<Result<>> Node::Synchronize(bool is_final) {
@@ -164,12 +203,17 @@ Task<Result<>> Node::Run() {
   co_await LoadControllers();
   CO_TRY(co_await disk_manager_.OpenDisks(options_.disk_paths, options_.new_disk_bytes));
   co_await LoadPeersFromDisks();
+  if (continues_history_ && previous_position_.epoch == 0) co_await LoadPreviousPosition();
   while (!is_leaving_) {
-    BeginIncarnation(CO_TRY(co_await cluster::JoinCluster(*rpc_, MakeJoinOptions())));
+    auto membership = CO_TRY(co_await cluster::JoinCluster(*rpc_, MakeJoinOptions()));
+    if (std::exchange(continues_history_, false)) {
+      CO_TRY(CheckPositionIsInHistory(previous_position_, *membership));
+    }
+    BeginIncarnation(std::move(membership));
     const Incarnation incarnation = incarnation_->membership->GetIncarnation();
     co_await incarnation_->membership->GetFencedEvent().Wait();
     previous_map_ = std::make_shared<cluster::ClusterMap>(incarnation_->membership->GetMap());
-    previous_tick_ = incarnation_->membership->GetTick();
+    previous_position_ = GetHistoryPosition();
     is_sealing_ = true;
     EndIncarnation();
     co_await RunWithTimeout(disk_manager_.GetDisks().SaveSeals(environment_.map_storage),
@@ -183,7 +227,7 @@ Task<Result<>> Node::Run() {
 }
 
 cluster::JoinOptions Node::MakeJoinOptions() {
-  uint64_t known_tick = previous_tick_;
+  uint64_t known_tick = previous_position_.tick;
   for (const auto& store : disk_manager_.ListStores()) {
     for (const GroupId group : store->ListGroups()) {
       known_tick = std::max(known_tick, store->GetFloor(group) / GetFirstVersion(1));
@@ -283,6 +327,14 @@ Task<> Node::LoadPeersFromDisks() {
   }
   if (map_controllers_.empty()) map_controllers_ = *disk_controllers_;
   state_changed_.NotifyAll();
+}
+
+// For release 0.3.0, which passes no position. The map's tick can be later than the node's fence.
+Task<> Node::LoadPreviousPosition() {
+  if (environment_.map_storage == nullptr) co_return;
+  if (const auto map = co_await cluster::LoadPersistedMap(*environment_.map_storage)) {
+    previous_position_ = MakeHistoryPosition(*map, /*tick=*/0);
+  }
 }
 
 Task<std::vector<Address>> Node::WaitForDiskControllers() {

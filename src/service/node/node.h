@@ -8,6 +8,7 @@
 #include "cluster/controller/controller.h"
 #include "cluster/member/join.h"
 #include "fs/node_file_system.h"
+#include "fs/restart/history_position.h"
 #include "fsck/check_service.h"
 #include "lock/lock_master.h"
 #include "node/disk_manager.h"
@@ -85,6 +86,11 @@ class Node {
   void RecordFailure(Error error);
   // Whether the node has joined and its file system has read the root directory. Stays true.
   bool IsReady() const { return is_ready_; }
+  // Call before the loop runs, if the kernel has inodes from the node's previous process. The first
+  // join then fails as a rejoin does if the cluster was restored to a state before that process.
+  void ContinueHistory(fs::HistoryPosition position);
+  // Until the first join, this returns the argument of ContinueHistory.
+  fs::HistoryPosition GetHistoryPosition() const;
   // Makes all buffered data durable. Stalls through faults. See NodeFileSystem::Synchronize.
   Task<Result<>> Synchronize(bool is_final = false);
   // For a disconnected mount: also waits for its closes, and fails if one of them drops writes.
@@ -143,6 +149,7 @@ class Node {
   void EndIncarnation();
   Task<> LoadControllers();
   Task<> LoadPeersFromDisks();
+  Task<> LoadPreviousPosition();
   Task<> SaveControllers(cluster::MapStorage* storage, std::string name);
   Task<> TrackControllers(cluster::Membership& membership);
 
@@ -159,7 +166,8 @@ class Node {
   std::optional<std::vector<Address>> disk_controllers_;
   std::shared_ptr<const cluster::ClusterMap>
       previous_map_;  // From a fence until the next join starts.
-  uint64_t previous_tick_ = 0;
+  fs::HistoryPosition previous_position_;
+  bool continues_history_ = false;
   bool is_ready_ = false;
   bool is_leaving_ = false;
   bool is_sealing_ = false;

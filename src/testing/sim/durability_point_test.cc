@@ -103,7 +103,10 @@ TEST_F(DurabilityPointTest, DroppedWritesFailAnUnlockThroughAReadOnlyHandle) {
     EXPECT_EQ(SetFlock(reader, kExclusive), 0);
     EXPECT_EQ(SetFlock(reader, weaker_type), EIO);
   }
-  EXPECT_FALSE(farm_.GetFileSystem(kWriter).HasFileLocks(GetInodeNumber("/file")));
+  const file_lock::FileLock other_lock{{.type = kExclusive, .is_flock = true}, reader + 1, reader};
+  EXPECT_FALSE(
+      farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).FindConflictingFileLock(other_lock))
+          .value());
   // A shared lock guards no write.
   EXPECT_EQ(SetFlock(reader, kShared), 0);
   EXPECT_EQ(SetFlock(reader, kUnlocked), 0);

@@ -22,7 +22,7 @@ namespace {
 Result<> RunNode(NodeProcess& node) {
   TRY(SeparateSharedCredentials(node.GetConfigPath()));
   const bool are_writes_saved =
-      TRY(daemon::RunDaemon(TRY(config::LoadConfig(node.GetConfigPath()))));
+      TRY(daemon::RunDaemon(TRY(config::LoadConfig(node.GetConfigPath())), node.GetConfigPath()));
   if (!are_writes_saved) ExitWithUnsavedWrites(node.GetConfig().name);
   return {};
 }

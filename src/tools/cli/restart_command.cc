@@ -20,7 +20,8 @@ Result<> RestartNode(const Arguments& arguments) {
 
 Result<> ContinueNode(const Arguments& arguments) {
   const config::NodeConfig config = TRY(config::LoadConfig(arguments.config_path));
-  if (!TRY(daemon::RunDaemon(config, arguments.saved_state_fd))) ExitWithUnsavedWrites(config.name);
+  if (!TRY(daemon::RunDaemon(config, arguments.config_path, arguments.saved_state_fd)))
+    ExitWithUnsavedWrites(config.name);
   return {};
 }
 

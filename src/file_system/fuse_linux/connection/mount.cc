@@ -47,6 +47,7 @@ struct MountParts {
   std::shared_ptr<PendingMounts> pending_mounts;
   NestedMountRecord nested_mounts;
   std::filesystem::path lock_name_path;
+  std::function<fs::HistoryPosition()> get_position;
 };
 
 // The node's previous process, whose connection continues.
@@ -110,6 +111,25 @@ class MountHandlers final : public MessageHandlers {
     is_updating_caches_ = false;
   }
   bool IsUpdatingCaches() const { return is_updating_caches_; }
+  // close(2) returns after its FLUSH, and the kernel queues the RELEASE once the caller has run.
+  Task<> WaitForReleases() {
+    if (!dispatcher_.HasWriters()) co_return;
+    if (!held_flushes_) held_flushes_.emplace();
+    while (dispatcher_.HasUnansweredFlush()) co_await Sleep(kWorkerPollInterval);
+    HandlerContext& context = dispatcher_.GetContext();
+    co_await context.cache.RunGracePeriod({});
+    // A handle keeps its inode in the kernel, as the marker requires.
+    const auto& files = context.state.open_files;
+    const auto open_file = std::ranges::find_if(files, [](const auto& entry) {
+      return entry.second.needs_flush && !entry.second.is_closing;
+    });
+    if (open_file == files.end()) co_return;
+    co_await context.barrier.WaitForQueuedRequests(FuseNodeId{open_file->second.inode});
+  }
+  std::vector<DeviceMessage> TakeHeldFlushes() {
+    return std::exchange(held_flushes_, std::nullopt).value_or(std::vector<DeviceMessage>());
+  }
+  bool IsHoldingFlushes() const { return held_flushes_.has_value(); }
   bool IsHoldingMessages() const { return held_messages_.has_value(); }
   std::vector<DeviceMessage> TakeHeldMessages() {
     return std::exchange(held_messages_, std::nullopt).value_or(std::vector<DeviceMessage>());
@@ -127,6 +147,10 @@ class MountHandlers final : public MessageHandlers {
     if (!kernel_.GetFeatures().sends_syncfs && sync_calls_.GetSentinel().HandleMessage(message)) {
       return;
     }
+    if (held_flushes_ && message.header.opcode == FUSE_FLUSH &&
+        !kernel_.IsOwnThread(message.header.pid)) {
+      return held_flushes_->push_back(std::move(message));
+    }
     if (drain_.IsDeferring() && message.header.pid != 0 &&
         processes_.IsThreadOfProcess(message.header.pid, getpid())) {
       return sync_calls_.DispatchMessage(std::move(message));
@@ -135,6 +159,7 @@ class MountHandlers final : public MessageHandlers {
   }
   void RecordConnectionEnd() override {
     held_messages_.reset();
+    held_flushes_.reset();
     drain_.ResumeRequests();
     sync_calls_.Disconnect();
     dispatcher_.FailRequests();
@@ -148,6 +173,7 @@ class MountHandlers final : public MessageHandlers {
   RequestDispatcher dispatcher_;
   SyncCalls sync_calls_;
   std::optional<std::vector<DeviceMessage>> held_messages_;
+  std::optional<std::vector<DeviceMessage>> held_flushes_;  // From WaitForReleases on.
   bool is_updating_caches_ = false;
   RequestDrain drain_{dispatcher_, [this](DeviceMessage message) {
                         sync_calls_.Resume();
@@ -191,6 +217,9 @@ class FuseMount final : public Mount {
     for (const DeviceMessage& message : handlers_.TakeHeldMessages()) {
       parts_.connection->GetDevice().FailRequest(message, mount_names);
     }
+    for (const DeviceMessage& message : handlers_.TakeHeldFlushes()) {
+      parts_.connection->GetDevice().FailRequest(message);
+    }
     handlers_.GetDispatcher().InterruptLookups(mount_names);
     handlers_.GetDispatcher().FailRequests();
     handlers_.GetLockNames().DetachMemory();
@@ -214,6 +243,7 @@ class FuseMount final : public Mount {
   }
 
   Task<> WriteBackMappings() override { return handlers_.GetDispatcher().WriteBackMappings(); }
+  Task<> WaitForReleases() override { return handlers_.WaitForReleases(); }
   bool IsMounted() const override { return parts_.connection->IsConnected(); }
   bool IsRestoringViews() const override {
     return parts_.view_restoration.valid() &&
@@ -235,6 +265,7 @@ class FuseMount final : public Mount {
     if (IsRestoringViews() || parts_.pending_mounts->HasPaths()) {
       return "the nested mounts of the previous mount are not restored";
     }
+    if (handlers_.IsHoldingFlushes()) return "the mount is being disconnected";
     if (handlers_.IsHoldingMessages()) return "the mount is recovering from a crash";
     return handlers_.GetDrain().AdvanceDrain(
         !parts_.kernel->GetWorkers().IsIdle() ||
@@ -273,7 +304,8 @@ class FuseMount final : public Mount {
                      .protocol = parts_.connection->GetDevice().GetProtocol(),
                      .watchdog = parts_.kernel->GetWatchdog().ReleaseProcess(),
                      .sentinel = handlers_.GetSyncCalls().GetSentinel().SaveState(),
-                     .handlers = handlers_.GetDispatcher().SaveState()};
+                     .handlers = handlers_.GetDispatcher().SaveState(),
+                     .position = parts_.get_position()};
     for (const DeviceMessage& message : handlers_.GetDrain().TakeDeferredMessages()) {
       saved.requests.push_back(SaveRequest(message));
     }
@@ -396,7 +428,8 @@ Result<std::unique_ptr<Mount>> ContinueConnection(real_runtime::RealEventLoop& l
                    .mount_point = saved.mount_point,
                    .pending_mounts = std::make_shared<PendingMounts>(options.pending_mount_path),
                    .nested_mounts = {saved.mount_point, options.nested_mount_path},
-                   .lock_name_path = options.lock_name_path};
+                   .lock_name_path = options.lock_name_path,
+                   .get_position = options.get_position};
   parts.connection->GetDevice().SetProtocol(saved.protocol);
   parts.kernel = TRY(LinuxKernel::Create(*parts.connection, saved.mount_point, saved.device_number,
                                          &saved.watchdog));
@@ -443,7 +476,7 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
       MountParts{std::move(connection), std::move(kernel), std::move(processes), options.statistics,
                  std::move(lock_holder_file), ParseDeviceNumber(mount_device), path,
                  RestoreMountViews(path, mount, pending_mounts), pending_mounts, nested_mounts,
-                 options.lock_name_path});
+                 options.lock_name_path, options.get_position});
 }
 
 Result<std::unique_ptr<Mount>> ContinueMount(real_runtime::RealEventLoop& loop,

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "fs/file_system.h"
+#include "fs/restart/history_position.h"
 #include "fuse/request_statistics.h"
 #include "real_runtime/posix.h"
 
@@ -40,6 +41,8 @@ struct MountOptions {
   // The file of the NestedMountRecord. See fuse_linux/mounts/view_isolation.h.
   std::string nested_mount_path;
   CrashOptions crash;
+  // Tells the next process in which history of the cluster the kernel's inodes are valid.
+  std::function<fs::HistoryPosition()> get_position = [] { return fs::HistoryPosition(); };
 };
 
 // A mounted file system of type "fuse.wutong". Use it on the loop's thread. Destruction
@@ -58,6 +61,9 @@ class Mount {
   virtual void CloseIdleWorkers() = 0;
   // Returns when the file system has the earlier stores of all shared mappings.
   virtual Task<> WriteBackMappings() = 0;
+  // Holds each later close(2) until Disconnect, which must follow. Returns when the handles of the
+  // successful ones have been released, so that Disconnect does not count them as interrupted.
+  virtual Task<> WaitForReleases() = 0;
   // False after Disconnect or an external unmount.
   virtual bool IsMounted() const = 0;
   // Whether some mount namespace may still see the dead mount; see

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/buffer.h"
+#include "fs/restart/history_position.h"
 #include "fuse/handover/saved_state.h"
 
 namespace wutong::fuse {
@@ -44,6 +45,7 @@ struct SavedMount {
   SavedHandlers handlers;
   std::vector<SavedRequest> requests;
   bool stores_lock_names = false;  // For a crash: the program uses a LockNameMemory.
+  fs::HistoryPosition position;    // The latest result of MountOptions::get_position.
 
   std::vector<int> ListDescriptors() const {
     return {device_fd, watchdog.exit_state_fd, watchdog.aborter_pipe_fd};
