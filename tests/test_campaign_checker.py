@@ -257,6 +257,19 @@ def test_new_name_may_fail_only_during_crash(kind, name, start, is_accepted):
     assert ("error" not in list_kinds(operations, [Fault(kind, [0], 1, 8)])) == is_accepted
 
 
+@pytest.mark.parametrize("name, error, later_name, later_arguments, is_accepted", [
+    ("link", "ENOTCONN", "rewrite", {}, True), ("link", None, "rewrite", {}, False),
+    ("link", "ENOTCONN", "rewrite", {"truncates": True}, False),
+    ("link", "ENOTCONN", "msync", {}, True), ("msync", "ENOTCONN", "rewrite", {}, True),
+    ("msync", "ENOTCONN", "msync", {}, False)])
+def test_lost_write_fails_new_names_and_one_flush(name, error, later_name, later_arguments,
+                                                  is_accepted):
+    write = make_operation(0, 0, 2, "rewrite", error=error, version=NEW)
+    operations = [write, make_operation(1, 9, 10, later_name, version=OLD, **later_arguments),
+                  make_operation(1, 11, 12, name, error="EIO", source=write.path, version=OLD)]
+    assert ("error" not in list_kinds(operations, [Fault("kill", [0], 1, 8)])) == is_accepted
+
+
 def test_stall_excludes_faulty_node():
     stall = make_operation(1, 3, 7, "mkdir")
     assert find_longest_stall([*REPLACE, stall], NODE_0_FAULT) is stall

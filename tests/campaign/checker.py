@@ -29,6 +29,8 @@ PATH_OPERATIONS = ("stat", "mkdir", "symlink", "link", "chmod", "rename", "trunc
 # What a read may see during each operation that writes a whole file.
 TRANSIENT_VALUES = {"publish": (PARTIAL,), "fsync": (PARTIAL,), "rewrite": (PARTIAL, MIXED),
                     "msync": (PARTIAL, MIXED)}
+# These leave a file with lost writes if their node fails before their flush has ended.
+BUFFERED_OPERATIONS = (*TRANSIENT_VALUES, "create", "open_or_create")
 # Appended to a path, these name the registers of its attributes.
 MODE_SUFFIX = "\0mode"
 SIZE_SUFFIX = "\0size"
@@ -257,10 +259,34 @@ def is_node_faulty(operation: Operation, faults: list[Fault]) -> bool:
                and fault.start <= operation.end for fault in faults)
 
 
+def list_lost_write_refusals(operations: list[Operation], faults: list[Fault]) -> list[Operation]:
+    """Returns the calls whose EIO follows a write of their file that a fault may have dropped.
+
+    The file of a contended tree can have had any of that tree's names.
+    """
+    refusals = []
+    for refusal in operations:
+        if refusal.error != "EIO" or refusal.name not in ("rename", "link", "fsync", "msync"):
+            continue
+        path = refusal.arguments.get("source", refusal.path)
+        writes = [item for item in operations if item.path == path and item is not refusal
+                  and item.name in BUFFERED_OPERATIONS and item.start < refusal.end]
+        reports = ("fsync", "msync") if refusal.name in ("fsync", "msync") else ()
+        reset_time = max((item.start for item in writes if item.end < refusal.start and (
+            item.error is None and (item.arguments.get("truncates") or item.name in reports)
+            or item.error == "EIO" and item.name in reports and not is_node_faulty(item, faults))),
+            default=-math.inf)
+        if any(item.end > reset_time and is_node_faulty(item, faults)
+               and (not is_answered(item) or item.end >= refusal.start) for item in writes):
+            refusals.append(refusal)
+    return refusals
+
+
 def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[Violation]:
     """Only a node that is itself faulty may fail an operation, and never with a wrong answer."""
+    refusal_ids = set(map(id, list_lost_write_refusals(operations, faults)))
     for operation in operations:
-        if is_answered(operation):
+        if is_answered(operation) or id(operation) in refusal_ids:
             continue
         # A crash fails the writable descriptors, and until their close each new name of their file.
         if (operation.error == "EIO" and has_crashed_during(operation, faults)
@@ -307,7 +333,12 @@ def find_violations(operations: list[Operation], faults: list[Fault],
     operations = sorted((replace(item, end=item.end + clock_tolerance) for item in operations),
                         key=lambda operation: operation.start)
     faults = [replace(fault, end=fault.end + clock_tolerance) for fault in faults]
-    violations = [*check_errors(operations, faults), *check_trees(operations), *check_slow_writers(
+    violations = list(check_errors(operations, faults))
+    # On a node without a fault, the refusal of a new name has had no effect.
+    refusal_ids = {id(item) for item in list_lost_write_refusals(operations, faults)
+                   if item.name in ("rename", "link") and not is_node_faulty(item, faults)}
+    operations = [item for item in operations if id(item) not in refusal_ids]
+    violations += [*check_trees(operations), *check_slow_writers(
         [item for item in operations if item.path.startswith(SLOW_PREFIX)], faults)]
     operations = list(filter(uses_registers, operations))
     registers = build_registers(operations)

@@ -74,7 +74,7 @@ class FileCalls:
     def rewrite_file(self, path: str, version: str, truncates: bool) -> Operation:
         contents, flags = generate_contents(version), os.O_TRUNC if truncates else 0
         return self._run("rewrite", path, lambda: write_file(path, flags, contents),
-                         version=version)
+                         version=version, truncates=truncates)
 
     def append_line(self, path: str, line: str, extra_flags: int = 0) -> Operation:
         flags, contents = os.O_CREAT | os.O_APPEND | extra_flags, line.encode() + b"\n"

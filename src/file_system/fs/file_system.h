@@ -111,6 +111,8 @@ struct WritebackCheck {
   // Called only if so, with the file's bytes from the write's offset to the end of its last page.
   // Returns the data to write instead, or nullopt if it conflicts with those bytes.
   std::function<std::optional<Buffer>(std::string_view)> merge_contents;
+  // No truncation to size 0 with a higher version has preceded a store into these pages.
+  Version page_version = UINT64_MAX;
 };
 
 // Values of an open file's `data_version`, as of this node's last read or write.
@@ -266,6 +268,7 @@ class FileSystem {
   virtual ~FileSystem() = default;
 
   virtual void SetKernelCache(KernelCache* cache) = 0;
+  virtual Incarnation GetIncarnation() const = 0;  // 0 between incarnations.
   // No cache timeout may extend past this time.
   virtual TimePoint GetLeaseDeadline() const = 0;
 
@@ -328,7 +331,7 @@ class FileSystem {
   // For close(2): makes the file and this node's writes to it durable.
   virtual Task<Result<>> Flush(HandleId handle) = 0;
   // For fsync(2): like Flush, but includes the writes of other nodes. For a directory, makes this
-  // node's changes to its entries durable.
+  // node's changes to its entries durable. Fails once after any node has lost writes to the file.
   virtual Task<Result<>> SyncFile(HandleId handle) = 0;
   // For syncfs(2): flushes every file that is open on this node.
   virtual Task<Result<>> SyncAllFiles() = 0;
@@ -340,6 +343,8 @@ class FileSystem {
   virtual std::vector<InodeNumber> ListChangedFiles(TimePoint time) = 0;
   // Whether a fence would redo a change of the file.
   virtual bool HasUncommittedChanges(InodeNumber inode) const = 0;
+  // Whether the file has writable handles, of which none has failed or has anything to flush.
+  virtual bool HasOnlyFlushedWriters(InodeNumber inode) const = 0;
   // Flushes and ends the handle.
   virtual Task<> Close(HandleId handle, CloseKind kind = CloseKind::kCompleted) = 0;
 

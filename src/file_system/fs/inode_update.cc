@@ -137,7 +137,10 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
       inode.preallocated_end = std::min(inode.preallocated_end, update.hole_begin);
     }
     map.PutPages(change);
-    if (changes.size == 0U) inode.emptied_version = inode.data_version;
+    if (changes.size == 0U) {
+      inode.emptied_version = inode.data_version;
+      session.lost_writes.ClearLosses(inode, cached.number);
+    }
     inode.status.modify_time = change.GetTime();
   }
   ApplyAttributeChanges(inode, changes);
@@ -146,6 +149,7 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
   change.PutInode(cached);
   if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
     file->known_data_version = inode.data_version;
+    if (changes_contents) ++file->change_count;
     if (changes_contents && file->writable_handle_count > 0) {
       session.write_marks.MarkFile(change, *file);
     }

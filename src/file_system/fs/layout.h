@@ -177,6 +177,16 @@ struct QuotaTag {
   bool is_root = false;  // The directory has the quota itself, and inherits none.
 };
 
+// Whether a file lacks writes that a node has accepted. See fs/files/lost_writes.h.
+struct WriteLoss {
+  static constexpr size_t kBaseFieldCount = 1;
+  Incarnation buffering_incarnation = 0;  // Not 0 while its write buffer may have data of the file.
+  bool is_buffer_reported = false;        // An fsync on another node has failed because of it.
+  bool has_dropped_writes = false;
+  bool is_drop_reported = false;  // An fsync has failed since the latest drop.
+  Version release_version = 0;    // Of the latest release by an operator.
+};
+
 struct Inode {
   static constexpr uint8_t kFormatTag = 0x44;
   static constexpr size_t kBaseFieldCount = 13;
@@ -224,6 +234,7 @@ struct Inode {
   // This block or a map page is from a damaged index range, and no repair has moved the file yet.
   bool is_salvaged = false;
   QuotaTag quota;
+  WriteLoss write_loss;
 
   bool IsDirectory() const;
   // It is in a nested structure, so that it adds no byte to an inode that has other added fields.

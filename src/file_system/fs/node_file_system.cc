@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <ranges>
 
 #include "base/posix_errno.h"
 #include "fs/access_checks.h"
@@ -76,6 +77,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         [=](Session& session) { return fs::ListInterruptedWrites(session, query); });
   }
 
+  Task<Result<bool>> ReleaseLostWrites(InodeNumber inode) override {
+    return runner_.Run<bool>(
+        [=](Session& session) { return session.lost_writes.ReleaseFile(inode); });
+  }
+
   Task<Result<Block>> ReadMetadataBlock(BlockNumber number) override {
     return runner_.Run<Block>([=](Session& session) { return session.metadata.Read(number); });
   }
@@ -90,6 +96,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     return runner_.Run<void>([repairs = std::move(repairs)](Session& session) {
       return fs::ApplyRepairs(session, repairs);
     });
+  }
+
+  Incarnation GetIncarnation() const override {
+    const Session* session = runner_.GetSession();
+    return session == nullptr ? 0 : session->membership.GetIncarnation();
   }
 
   TimePoint GetLeaseDeadline() const override {
@@ -336,11 +347,16 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           return WriteUnlessProgramRuns(session, handle.file->inode, std::move(write));
         },
         call);
-    if (!offset && request.writeback_check) {
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(request.handle);
+    if (offset || !handle) co_return offset;
+    if (request.writeback_check) {
       // The pages may hold the stores of any handle's mapping.
-      runner_.GetOpenFiles()
-          .FindHandle(request.handle)
-          ->file->FailWritableHandles(GetPosixErrno(offset.error()));
+      handle->file->FailWritableHandles(GetPosixErrno(offset.error()));
+      co_await StoreLoss(handle->file->inode, {request.writeback_check->page_version});
+    } else if (handle->has_lost_lock && !handle->is_writable &&
+               !std::exchange(handle->has_refused_write, true)) {
+      // A writer from before the node's crash. Many ignore the error of their last write.
+      co_await StoreLoss(handle->file->inode, {});
     }
     co_return offset;
   }
@@ -390,6 +406,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<>> Flush(HandleId id) override {
+    // A child closes the descriptors that it has inherited, and may be about to start the cluster.
+    if (const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+        handle && runner_.GetAwaitedIncarnation() == 0 &&
+        HasOnlyFlushedWriters(handle->file->inode)) {
+      return [](Result<> result) -> Task<Result<>> { co_return result; }(handle->CheckUsable());
+    }
     return RunOnHandle<void>(id, [](Session& session, Handle& handle) {
       Task<Result<>> flush = NeedsEarlyRelease(session) ? FlushAndReleaseFile(session, handle.file)
                                                         : session.write_back.Flush(*handle.file);
@@ -399,11 +421,18 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<>> SyncFile(HandleId id) override {
-    return RunOnHandle<void>(id, [](Session& session, Handle& handle) -> Task<Result<>> {
-      // Only under the lease does a cached lock show that no peer has unflushed writes.
-      co_await session.membership.WaitForLease();
-      co_return co_await fs::SyncFile(session, handle);
-    });
+    const Result<> result =
+        co_await RunOnHandle<void>(id, [](Session& session, Handle& handle) -> Task<Result<>> {
+          // Only under the lease does a cached lock show that no peer has unflushed writes.
+          co_await session.membership.WaitForLease();
+          co_return co_await fs::SyncFile(session, handle);
+        });
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    if (result || !handle || handle->is_directory) co_return result;
+    // The failure of a handle reports the file's lost writes too.
+    std::ignore = co_await runner_.Run<bool>(
+        [&](Session& session) { return session.lost_writes.ReportLoss(handle->file->inode); });
+    co_return result;
   }
 
   Task<Result<>> SyncAllFiles() override {
@@ -432,6 +461,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   bool HasUncommittedChanges(InodeNumber inode) const override {
     const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindFile(inode);
     return file && file->HasVolatileChanges();
+  }
+
+  bool HasOnlyFlushedWriters(InodeNumber inode) const override {
+    const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindFile(inode);
+    const auto is_usable = [&file](const Handle* handle) {
+      return !handle->has_lost_lock && handle->failure_count == file->failure_count;
+    };
+    return file && file->writable_handle_count > 0 && !file->NeedsFlush() &&
+           std::ranges::all_of(file->writable_handles | std::views::values, is_usable);
   }
 
   Task<> Close(HandleId id, CloseKind kind) override {
@@ -578,6 +616,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         call);
     CO_TRY(handle->CheckUsable());
     co_return result;
+  }
+
+  Task<> StoreLoss(InodeNumber inode, PendingLoss loss) {
+    bool is_recorded = false;
+    std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
+      if (!std::exchange(is_recorded, true)) session.lost_writes.RecordLoss(inode, loss);
+      co_await session.lost_writes.WaitUntilStored(inode);
+      co_return {};
+    });
   }
 
   Task<> UnlockProgram(HandleId id, OpenFile& file) {

@@ -32,7 +32,7 @@ struct FileSystemOptions {
 struct InterruptedWritesQuery {
   uint64_t position = 0;             // 0, or the `next_position` of the previous page.
   std::optional<uint32_t> owner;     // If set, selects the files of this user.
-  bool removes_records = false;      // Those of all users.
+  bool removes_records = false;      // Those of all users, except for files with lost writes.
   std::vector<uint32_t> owner_gids;  // With `owner`: decide which paths the user may see.
 };
 
@@ -41,7 +41,8 @@ struct InterruptedWritesPage {
   std::vector<InterruptedWrites> records;
   std::optional<uint64_t> next_position;
   std::vector<InodeNumber>
-      synced_inodes;  // The files with no stored change after their last fsync.
+      synced_inodes;                     // The files with no stored change after their last fsync.
+  std::vector<InodeNumber> lost_inodes;  // The files that have lost writes.
 };
 
 // Every node runs one, with or without a mount, because it also runs the lock client and recovery.
@@ -80,6 +81,8 @@ class NodeFileSystem : public FileSystem {
   // They may be incomplete. Omits those that have been deleted since.
   virtual Task<Result<InterruptedWritesPage>> ListInterruptedWrites(
       InterruptedWritesQuery query) = 0;
+  // Lets a file with lost writes get new names again. Returns false if it has none.
+  virtual Task<Result<bool>> ReleaseLostWrites(InodeNumber inode) = 0;
   // Returns the latest state of a metadata block. Takes no lock, but stalls while a node that holds
   // the block's lock for writing does not answer.
   virtual Task<Result<Block>> ReadMetadataBlock(BlockNumber number) = 0;

@@ -13,6 +13,7 @@
 #include "fs/caching/sequence_prefetcher.h"
 #include "fs/caching/tree_prefetcher.h"
 #include "fs/delay_queue.h"
+#include "fs/files/lost_writes.h"
 #include "fs/files/open_deadlines.h"
 #include "fs/files/open_file_table.h"
 #include "fs/files/write_back.h"
@@ -78,6 +79,7 @@ struct Session {
   ProvisionalChanges provisional{log};
   WriteBack write_back{*this, options.memory_budget_bytes / 3};
   WriteMarks write_marks{*this};
+  LostWrites lost_writes{*this};
   ExpiringSemaphore read_memory{loop,
                                 std::max(options.memory_budget_bytes / 4, kMinReadMemoryBytes)};
   ExpiringSemaphore listing_calls{loop, kMaxConcurrentListingCount};

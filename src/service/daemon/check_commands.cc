@@ -1,8 +1,11 @@
 #include "daemon/check_commands.h"
 
+#include <sys/stat.h>
+
 #include <charconv>
 
 #include "daemon/json_codec.h"
+#include "daemon/path_resolution.h"
 #include "fs/space/serial_numbers.h"
 #include "host/network_namespace.h"
 #include "node/node_check_source.h"
@@ -66,7 +69,8 @@ Task<Result<monitor::Json>> ListInterrupted(bool removes_records, node::Node& no
     for (const auto& [inode, path] : record.paths) {
       files.push_back({{"inode", fs::GetDisplayNumber(inode)},
                        {"path", monitor::EscapeName(path)},
-                       {"is_synced", std::ranges::count(page.synced_inodes, inode) > 0}});
+                       {"is_synced", std::ranges::count(page.synced_inodes, inode) > 0},
+                       {"has_lost_writes", std::ranges::count(page.lost_inodes, inode) > 0}});
     }
     failures.push_back({{"node", record.node_name},
                         {"recovery_time", record.recovery_time.seconds},
@@ -76,6 +80,18 @@ Task<Result<monitor::Json>> ListInterrupted(bool removes_records, node::Node& no
   monitor::Json result{{"failures", std::move(failures)}};
   if (page.next_position) result["next_position"] = std::to_string(*page.next_position);
   co_return result;
+}
+
+Task<Result<monitor::Json>> ReleaseLostWrites(node::Node& node, monitor::Json request) {
+  const host::Path path = CO_TRY(DecodeFromJson<std::string>(request));
+  fs::NodeFileSystem& file_system = node.GetFileSystem();
+  const fs::InodeNumber parent = CO_TRY(co_await ResolveDirectory(file_system, path.parent_path()));
+  const fs::Attributes file =
+      CO_TRY(co_await file_system.Lookup(parent, path.filename())).attributes;
+  if (file.inode == 0) co_return MakePosixError(ENOENT);
+  if (!S_ISREG(file.status.mode)) co_return MakePosixError(EINVAL);
+  co_return monitor::Json{
+      {"had_lost_writes", CO_TRY(co_await file_system.ReleaseLostWrites(file.inode))}};
 }
 
 }  // namespace
@@ -93,6 +109,7 @@ AdminCommands MakeCheckCommands(node::Node& node, const config::NodeConfig& conf
       {"check_repair", bind(ServeRepairs)},
       {"snapshot", bind(ServeSnapshotRequest)},
       {"clear_interrupted", bind(std::bind_front(ListInterrupted, true))},
+      {"release_lost_writes", bind(ReleaseLostWrites)},
       {"interrupted",
        {.is_read_only = true, .handler = std::bind_front(ListInterrupted, false, std::ref(node))}}};
 }

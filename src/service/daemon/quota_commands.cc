@@ -1,24 +1,12 @@
 #include "daemon/quota_commands.h"
 
-#include <sys/stat.h>
-
 #include "daemon/caller_access.h"
 #include "daemon/json_codec.h"
+#include "daemon/path_resolution.h"
 #include "usage/quota_service.h"
 
 namespace wutong::daemon {
 namespace {
-
-Task<Result<fs::InodeNumber>> ResolveDirectory(fs::FileSystem& file_system, host::Path path) {
-  fs::InodeNumber directory = fs::kRootInode;
-  for (const host::Path& name : path.relative_path()) {
-    const fs::Attributes found = CO_TRY(co_await file_system.Lookup(directory, name)).attributes;
-    if (found.inode == 0) co_return MakePosixError(ENOENT);
-    if (!S_ISDIR(found.status.mode)) co_return MakePosixError(ENOTDIR);
-    directory = found.inode;
-  }
-  co_return directory;
-}
 
 Task<Result<>> ApplyCommand(cluster::Membership& membership, fs::InodeNumber directory,
                             QuotaCommand command) {

@@ -211,6 +211,9 @@ TEST(InterruptedWritesTest, ListsOnlyFilesWithUnflushedWrites) {
                 testing::UnorderedElementsAre(testing::Pair(testing::_, "/frames/partial"),
                                               testing::Pair(testing::_, "/frames/truncated")));
   }
+  EXPECT_THAT(list_records(2, false).at(0).paths,
+              testing::ElementsAre(testing::Pair(testing::_, "/frames/partial")));
+  farm.Call(0, &PathClient::Unlink, "/frames/partial");
   EXPECT_THAT(list_records(2, false), IsEmpty());
 }
 

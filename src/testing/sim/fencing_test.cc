@@ -143,6 +143,12 @@ class PausedWriterTest : public testing::TestWithParam<size_t> {
 
 TEST_P(PausedWriterTest, OpenFileSurvivesIfPeersOnlyReadAndRenameIt) {
   EXPECT_TRUE(farm_.Call(kPeer, &PathClient::ReadFile, "/file") == flushed_);
+  // The peer cannot tell whether the writer will return with its buffer.
+  EXPECT_EQ(GetErrno(farm_.TryCall(kPeer, &PathClient::Rename, "/file", "/renamed",
+                                   fs::RenameMode::kReplace)),
+            EIO);
+  const fs::InodeNumber inode = farm_.Call(kPeer, &PathClient::GetAttributes, "/file").inode;
+  EXPECT_TRUE(farm_.RunTask(kPeer, farm_.GetFileSystem(kPeer).ReleaseLostWrites(inode)).value());
   farm_.Call(kPeer, &PathClient::Rename, "/file", "/renamed", fs::RenameMode::kReplace);
   farm_.GetMachine(kWriter).Resume();
   farm_.Call(kWriter, &PathClient::Write, handle_, std::nullopt, "end");

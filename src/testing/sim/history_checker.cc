@@ -62,9 +62,11 @@ class HistoryChecker {
 
   std::vector<std::string> Run() {
     for (const Operation& operation : history_.operations) DeclareRegisters(operation);
+    for (size_t i = 0; i < history_.operations.size(); ++i)
+      intervals_.push_back(ComputeInterval(i));
     for (size_t i = 0; i < history_.operations.size(); ++i) {
       operation_ = &history_.operations[i];
-      interval_ = ComputeInterval(i);
+      interval_ = intervals_[i];
       if (operation_->error == 0) {
         AddEffects();
       } else {
@@ -321,7 +323,9 @@ class HistoryChecker {
                                      *operation.end)) {
           return true;
         }
-        if (type == kLink || type == kRename) return HasWriterWithDroppedChanges();
+        if (type == kLink || type == kRename) {
+          return HasWriterWithDroppedChanges() || MayHaveLostWrites();
+        }
         return operation.open_index != 0 && WasFencedSinceOpen() &&
                HasConflictingChange(history_.operations[operation.open_index]);
       case EINTR:
@@ -392,6 +396,47 @@ class HistoryChecker {
     });
   }
 
+  // Whether a crash, a fence or a failed commit has preceded the flush of a create or write of the
+  // operand, on any node, and has been neither made good by that flush nor followed by a
+  // truncation.
+  bool MayHaveLostWrites() const {
+    for (size_t index = 0; index < history_.operations.size(); ++index) {
+      const Operation& change = history_.operations[index];
+      if (change.start.order > operation_->end->order) break;
+      const Interval& interval = intervals_[index];
+      if (!interval.is_interrupted || !IsDurableByFlush(change.type)) continue;
+      // A create without a reply has no recorded inode.
+      if (change.inode == 0 && change.type == kCreate && !change.end) return true;
+      const uint64_t accepted_order = change.end ? change.end->order : interval.end;
+      if (!MayBeOperand(change.inode) || WasEmptiedAfter(change.inode, accepted_order)) continue;
+      const bool was_dropped = interval.is_optional && interval.end < operation_->end->order;
+      // The node that has the buffer knows whether it can still store it.
+      const bool is_in_doubt =
+          change.node != operation_->node && interval.end > operation_->start.order;
+      if (was_dropped || is_in_doubt || HasChangeByPeer(change, interval.end)) return true;
+    }
+    return false;
+  }
+
+  // Whether a truncation to size 0 has started after `order`, and was durable before the call.
+  bool WasEmptiedAfter(fs::InodeNumber inode, uint64_t order) const {
+    return std::ranges::any_of(history_.operations, [&](const Operation& other) {
+      return other.type == kTruncate && other.inode == inode && other.first_slot == 0U &&
+             other.IsSuccessful() && other.start.order > order &&
+             other.end->order < operation_->start.order;
+    });
+  }
+
+  // A peer that writes while the node of `change` is fenced cannot know what that node has
+  // buffered.
+  bool HasChangeByPeer(const Operation& change, uint64_t end_order) const {
+    return std::ranges::any_of(history_.operations, [&](const Operation& other) {
+      return (other.type == kWrite || other.type == kAppend) && other.inode == change.inode &&
+             other.node != change.node && other.start.order < end_order &&
+             (!other.end || other.end->order > change.start.order);
+    });
+  }
+
   // Whether the file is gone, or another node may have changed it since the open.
   bool HasConflictingChange(const Operation& open) const {
     if (IsRemoved(open.inode)) return true;
@@ -454,6 +499,7 @@ class HistoryChecker {
   std::map<fs::InodeNumber, Register> modes_;
   std::map<fs::InodeNumber, Register> extended_attributes_;
   std::set<std::pair<fs::InodeNumber, uint64_t>> sizes_with_last_hole_;
+  std::vector<Interval> intervals_;  // Of each operation.
   std::vector<std::string> violations_;
 
   const Operation* operation_ = nullptr;  // The one that is being added.

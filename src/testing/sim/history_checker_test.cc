@@ -200,6 +200,22 @@ TEST_F(HistoryCheckerTest, LinkMayFailOnlyWhileAWriterHasLostChanges) {
   ExpectViolation("unexpected error");
 }
 
+TEST_F(HistoryCheckerTest, LinkMayFailOnAnyNodeFromALossUntilATruncation) {
+  const Operation link{
+      .type = kLink, .name = {fs::kRootInode, "link"}, .inode = kFile, .error = EIO};
+  AddOperation(0, {.type = kCrash});
+  AddOperation(1, link);
+  ExpectViolation("unexpected error");
+  history_.operations.resize(history_.operations.size() - 2);
+  AddWrite(6);
+  AddOperation(0, {.type = kCrash});
+  AddOperation(1, link);
+  ExpectValid();
+  AddOperation(1, {.type = kTruncate, .inode = kFile, .first_slot = 0});
+  AddOperation(1, link);
+  ExpectViolation("unexpected error");
+}
+
 TEST_F(HistoryCheckerTest, UnlinkedFileStaysOpenUnlessFenced) {
   AddOperation(1, {.type = kUnlink, .name = name_});
   final_inodes_.erase(kFile);

@@ -77,8 +77,11 @@ Task<Result<bool>> ReadFile(Operands call) {
 Task<Result<bool>> SeekHole(Operands call) {
   co_return CO_TRY(co_await call.file_system.Seek(call.handle, 0, SEEK_HOLE)) == 4;
 }
+// The check of the offset precedes the wait for the buffer mark, which would hide the rule.
 Task<Result<bool>> AppendToFile(Operands call) {
-  co_return CO_TRY(co_await call.file_system.Write({call.handle, {}, Buffer::CopyFrom("x")})) == 4;
+  const fs::WriteRequest append{
+      .handle = call.handle, .data = Buffer::CopyFrom("x"), .expected_append_offset = 4};
+  co_return CO_TRY(co_await call.file_system.Write(append)) == 4;
 }
 Task<Result<bool>> GetExtendedAttributes(Operands call) {
   co_return CO_TRY(co_await call.file_system.GetExtendedAttributes(call.file)).empty();
@@ -226,6 +229,8 @@ TEST(SetIdBitsTest, StayClearedWhenWriteIsRestored) {
     fs::FileSystem& file_system = operands.file_system;
     EXPECT_TRUE(
         farm.RunTask(kIsolatedNode, file_system.SetAttributes(operands.file, {.mode = 04755})));
+    // Only the first buffered write waits for the log by itself.
+    farm.Call(kIsolatedNode, &PathClient::Write, operands.handle, 0, "c");
     const Incarnation incarnation = farm.GetMembership(kIsolatedNode).GetIncarnation();
     farm.SetIsolated(kIsolatedNode, true);
     const PendingCall<uint64_t> write = farm.StartTask(

@@ -90,7 +90,10 @@ class SingleFaultRun {
             << "after the repair: " << DescribeOperation(operation);
         continue;
       }
-      EXPECT_NE(operation.error, EIO) << DescribeOperation(operation);
+      // CheckHistory accepts these only for a file whose writes the faulty node may have lost.
+      if (operation.type != OperationType::kRename && operation.type != OperationType::kLink) {
+        EXPECT_NE(operation.error, EIO) << DescribeOperation(operation);
+      }
       const Duration stall = operation.end.value().time - operation.start.time;
       EXPECT_LT(stall, kMaxStall) << DescribeOperation(operation);
       longest_stall = std::max(longest_stall, stall);

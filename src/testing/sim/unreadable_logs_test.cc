@@ -31,7 +31,6 @@ class UnreadableLogTest : public testing::TestWithParam<Damage> {
     farm_.Call(kWriter, &PathClient::WriteFile, "/frame", "new");
     const wal::WriteAheadLog& log = *farm_.GetNode(kWriter)->GetIncarnation()->log;
     location_ = {farm_.GetMembership(kWriter).GetIncarnation(), *log.GetGroup()};
-    record_ = location_.GetRecordSlot(log.GetDurableSequence() + 1).first;
     replicas_ = farm_.ListReplicaIndexes(location_.group);
   }
 
@@ -45,6 +44,8 @@ class UnreadableLogTest : public testing::TestWithParam<Damage> {
   // The record has an attachment, and reaches both replicas.
   void WriteRecordAndKillWriter(bool is_acknowledged) {
     farm_.Call(kWriter, &PathClient::Write, handle_, 0, GenerateBytes(2, kFileBytes));
+    const wal::WriteAheadLog& log = *farm_.GetNode(kWriter)->GetIncarnation()->log;
+    record_ = location_.GetRecordSlot(log.GetDurableSequence() + 1).first;
     for (const size_t index : replicas_) {
       farm_.GetMachine(index).GetDisk().SetHung(!is_acknowledged);
     }

@@ -214,22 +214,25 @@ TEST(WriteMarksTest, MarkOutlivesFlushAndFollowsRename) {
   const fs::HandleId handle = CreateFile(farm, "/temporary");
   farm.Call(kWriter, &PathClient::Write, handle, 0, "first half");
   ASSERT_TRUE(farm.RunTask(kWriter, farm.GetFileSystem(kWriter).Flush(handle)));
-  farm.Call(kWriter, &PathClient::Write, CreateFile(farm, "/unchanged"), 0, "only buffered");
+  CreateFile(farm, "/unchanged");
+  farm.Call(0, &PathClient::WriteFile, "/buffered", "old");
+  farm.Call(kWriter, &PathClient::Write, CreateFile(farm, "/buffered"), 0, "only buffered");
   farm.Call(kWriter, &PathClient::Rename, "/temporary", "/frame", fs::RenameMode::kReplace);
   farm.KillAndRecover(kWriter, 0);
-  EXPECT_EQ(ListInterruptedPaths(farm), std::set<std::string>{"/frame"});
+  EXPECT_EQ(ListInterruptedPaths(farm), (std::set<std::string>{"/buffered", "/frame"}));
   EXPECT_TRUE(ListInterruptedPaths(farm, {.owner = 1000}).empty());
-  farm.Call(0, &PathClient::Unlink, "/frame");
+  for (const char* path : {"/buffered", "/frame"}) farm.Call(0, &PathClient::Unlink, path);
   EXPECT_TRUE(ListInterruptedPaths(farm).empty());
 }
 
+// One record has the truncation and both marks, and the other the data.
 TEST(WriteMarksTest, MarksOfConsecutiveWritersNeedNoFurtherRecord) {
   constexpr int kWriteCount = 20;
   FaultTestFarm farm;
   farm.Call(kWriter, &PathClient::WriteFile, "/file", "old");
   const int64_t record_count = GetWriterMetric(farm, "wal_records_total");
   for (int i = 0; i < kWriteCount; ++i) farm.Call(kWriter, &PathClient::WriteFile, "/file", "new");
-  EXPECT_EQ(GetWriterMetric(farm, "wal_records_total"), record_count + kWriteCount);
+  EXPECT_EQ(GetWriterMetric(farm, "wal_records_total"), record_count + (int64_t{2} * kWriteCount));
 }
 
 TEST(WriteMarksTest, NodeThatOutlivesItsFenceKeepsOnlyTheFilesThatFailed) {
@@ -272,17 +275,21 @@ TEST(WriteMarksTest, ListsThousandsOfLongPathsInPages) {
     farm.Call(kWriter, &PathClient::MakeDirectory, directory += "/" + std::string(255, 'd'));
   }
   std::set<std::string> expected;
+  std::set<std::string> lost_paths;
   for (int index = 0; index < 3000; ++index) {
     const std::string path = fmt::format("{}/{}", directory, index);
     const fs::HandleId handle = CreateFile(farm, path);
     expected.insert(path);
-    if (index % 10 != 0) continue;
+    if (index % 10 != 0) {
+      lost_paths.insert(path);
+      continue;
+    }
     farm.RunTask(kWriter, farm.GetFileSystem(kWriter).Close(handle, fs::CloseKind::kInterrupted));
   }
   farm.RunFor(100ms);
   farm.KillAndRecover(kWriter, 0);
   EXPECT_TRUE(ListInterruptedPaths(farm, {.removes_records = true}) == expected);
-  EXPECT_TRUE(ListInterruptedPaths(farm).empty());
+  EXPECT_TRUE(ListInterruptedPaths(farm) == lost_paths);
 }
 
 }  // namespace

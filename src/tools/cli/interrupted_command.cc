@@ -1,6 +1,8 @@
 #include <fmt/chrono.h>
 
 #include "cli/command.h"
+#include "daemon/json_codec.h"
+#include "daemon/mount_lookup.h"
 
 namespace wutong::cli {
 namespace {
@@ -10,18 +12,21 @@ using monitor::Json;
 struct InterruptedArguments {
   NodeSelector node;
   bool clears_list = false;
+  std::vector<std::string> released_paths;
   bool prints_json = false;
 };
+
+std::string_view DescribeState(const Json& file) {
+  if (file.value("has_lost_writes", false)) return " (lost writes: delete, rewrite or release it)";
+  return file.value("is_synced", false) ? " (synced, may be complete: check before deleting)" : "";
+}
 
 void PrintFailures(const Json& failures) {
   for (const Json& failure : failures) {
     fmt::print("node {:?}, at {:%F %T}:\n", failure.at("node").get<std::string>(),
                fmt::localtime(failure.at("recovery_time").get<time_t>()));
     for (const Json& file : failure.at("files")) {
-      fmt::print("  \"{}\"{}\n", file.at("path").get<std::string>(),
-                 file.value("is_synced", false)
-                     ? " (synced, may be complete: check before deleting)"
-                     : "");
+      fmt::print("  \"{}\"{}\n", file.at("path").get<std::string>(), DescribeState(file));
     }
     if (const auto count = failure.at("omitted_count").get<uint64_t>(); count > 0) {
       fmt::print("  and {} more that cannot be listed\n", count);
@@ -58,6 +63,32 @@ Result<> ListInterrupted(const InterruptedArguments& arguments) {
   return {};
 }
 
+Result<> ReleaseFile(const std::string& given_path) {
+  std::error_code error;
+  const host::Path path = std::filesystem::canonical(given_path, error);
+  if (error || !std::filesystem::is_regular_file(path, error)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}",
+                     error ? error.message() : "not a regular file");
+  }
+  const daemon::MountEntry mount = TRY(daemon::FindMount(path));
+  const std::string cluster_path = (mount.root / mount.relative_path).lexically_normal();
+  const Json reply = TRY(daemon::CallNode(mount.runtime_directory, "release_lost_writes",
+                                          daemon::EncodeAsJson(cluster_path)));
+  fmt::print("{:?} {}\n", given_path,
+             reply.at("had_lost_writes").get<bool>() ? "is released" : "has no lost writes");
+  return {};
+}
+
+Result<> ReleaseFiles(const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    if (const Result<> result = ReleaseFile(path); !result) {
+      return MakeError(result.error().code, "cannot release {:?}: {}", path,
+                       DescribeError(result.error()));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 void AddInterruptedCommand(CLI::App& app) {
@@ -66,11 +97,23 @@ void AddInterruptedCommand(CLI::App& app) {
       "List the files whose writers ended without closing them; they may be incomplete");
   auto& arguments = CreateArguments<InterruptedArguments>(command);
   arguments.node.AddOptions(command);
-  command.add_flag("--clear", arguments.clears_list,
-                   "Then empty the list (root only); the files stay");
+  command.add_flag(
+      "--clear", arguments.clears_list,
+      "Then empty the list, except for files with lost writes (root only); the files stay");
   AddJsonFlag(command, arguments.prints_json);
-  command.footer("Example:\n  wutong interrupted /farm");
-  SetAction(command, [&arguments] { return ListInterrupted(arguments); });
+  command
+      .add_option("--release", arguments.released_paths,
+                  "Accept the contents of these files with lost writes, so that they can be "
+                  "renamed and linked again (root only)")
+      ->type_name("FILE")
+      ->excludes("--clear", "--json", "--config", "MOUNT_POINT");
+  command.footer(
+      "Examples:\n  wutong interrupted /farm\n  wutong interrupted --release "
+      "/farm/logs/render.log");
+  SetAction(command, [&arguments] {
+    return arguments.released_paths.empty() ? ListInterrupted(arguments)
+                                            : ReleaseFiles(arguments.released_paths);
+  });
 }
 
 }  // namespace wutong::cli

@@ -85,7 +85,8 @@ size_t FileCommit::AppendTransaction(Change& change, FileMap& map, ByteRange off
   return page_bytes + cached_.encoded_size;
 }
 
-Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uint64_t max_size) {
+Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uint64_t max_size,
+                                                     UploadScope scope) {
   CHECK(!data.IsEmpty());
   Inode& inode = cached_.inode;
   if (inode.staging_id != file_.staging_id) CO_TRY(co_await ResolveStagedData(session_, cached_));
@@ -127,6 +128,10 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
   inode.status.modify_time = modify_time_;
   inode.status.change_time = std::max(inode.status.change_time, write_time_);
   session_.write_marks.MarkFile(change, file_);
+  if (scope != UploadScope::kCompleteWindows && end >= data.GetEnd() &&
+      file_.buffer.GetDirty().IsEmpty()) {
+    session_.lost_writes.RemoveBufferMark(inode, file_);
+  }
   co_return CommittedBatch{
       end, AppendTransaction(change, map, {data.GetBegin(), end}, /*changes_contents=*/true)};
 }

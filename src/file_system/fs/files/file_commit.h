@@ -19,8 +19,11 @@ class FileCommit {
   FileCommit(Session& session, CachedInode& cached, OpenFile& file,
              DiskLimit disk_limit = DiskLimit::kExhausted);
 
-  // Commits a prefix of `data`. Stages what is beyond `max_size`.
-  Task<Result<CommittedBatch>> CommitBatch(const ByteRanges& data, uint64_t max_size);
+  // Commits a prefix of `data`. Stages what is beyond `max_size`. The batch that empties the buffer
+  // removes the buffer mark, unless `scope` is that of a stream, whose next write would wait for
+  // it.
+  Task<Result<CommittedBatch>> CommitBatch(const ByteRanges& data, uint64_t max_size,
+                                           UploadScope scope);
   // Rewrites some of the windows from `offset` on that use `blocks` within the ascending `ranges`,
   // and returns the offset at which to continue.
   Task<Result<uint64_t>> RewriteBatch(const WrittenBlocks& blocks,

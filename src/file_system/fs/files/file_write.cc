@@ -60,6 +60,41 @@ void RecordAppendState(Session& session, OpenFile& file, const WriteRequest& req
   }
 }
 
+struct PlacedWrite {
+  uint64_t offset = 0;
+  Buffer data;  // Empty if there is nothing to write.
+  bool extends_file = false;
+};
+
+// Checks `request` against the file as it is on return.
+Task<Result<PlacedWrite>> PlaceWrite(Session& session, const LockedInode& locked, OpenFile& file,
+                                     const WriteRequest& request, const CallStatus* call) {
+  // The offset of an append shows the size.
+  co_await WaitForProvisionalChanges(session, *locked.cached);
+  CO_TRY(CheckNotAbandoned(call));
+  const uint64_t file_size = MakeAttributes(session, locked).status.size;
+  const uint64_t offset = request.offset.value_or(file_size);
+  if (offset > kMaxFileSize - request.data.size()) co_return MakePosixError(EFBIG);
+  if (!request.writeback_check) {
+    CO_TRY(CheckQuotaForWrite(session, locked.GetInode(), offset + request.data.size()));
+  }
+  if (file_size != request.expected_append_offset.value_or(file_size))
+    co_return MakePosixError(EINTR);
+  file.RecordVersions(locked.GetInode());
+  if (file.peer_version != request.expected_peer_version.value_or(file.peer_version))
+    co_return MakePosixError(EINTR);
+  Buffer data = request.data;
+  if (request.writeback_check) {
+    data = CO_TRY(
+        co_await CheckWriteback(session, locked, file, offset, data, *request.writeback_check));
+    // A truncation may have overtaken it.
+    const uint64_t size = MakeAttributes(session, locked).status.size;
+    data = data.Slice(0, std::clamp(size, offset, offset + data.size()) - offset);
+  }
+  const bool extends_file = offset + data.size() > file_size;
+  co_return PlacedWrite{offset, std::move(data), extends_file};
+}
+
 Task<Result<>> SyncDirectory(Session& session, InodeNumber directory) {
   for (const std::shared_ptr<OpenFile>& file : session.open_files.ListFiles()) {
     if (!file->unflushed_name || file->unflushed_name->parent != directory) continue;
@@ -114,35 +149,24 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   if (request.may_be_continued && !request.offset && !locked.cached->inode.stale_pages.empty()) {
     CO_TRY(co_await FreeAllStalePages(session, *locked.cached));
   }
-  // The offset of an append shows the size.
-  co_await WaitForProvisionalChanges(session, *locked.cached);
-  CO_TRY(CheckNotAbandoned(call));
-  const uint64_t file_size = MakeAttributes(session, locked).status.size;
-  const uint64_t offset = request.offset.value_or(file_size);
-  if (offset > kMaxFileSize - request.data.size()) co_return MakePosixError(EFBIG);
-  if (!request.writeback_check) {
-    CO_TRY(CheckQuotaForWrite(session, locked.GetInode(), offset + request.data.size()));
+  PlacedWrite write = CO_TRY(co_await PlaceWrite(session, locked, file, request, call));
+  // A write that is durable on return needs no mark. A flush can leave a part of a split append.
+  const bool is_flushed = request.is_synchronous || (!has_room && !request.may_be_continued);
+  if (!is_flushed && !write.data.empty() &&
+      !session.lost_writes.HasDurableMark(*locked.cached, file)) {
+    const LostWrites::MarkPin mark =
+        co_await session.lost_writes.PinDurableMark(*locked.cached, file);
+    write = CO_TRY(co_await PlaceWrite(session, locked, file, request, call));
   }
-  if (file_size != request.expected_append_offset.value_or(file_size))
-    co_return MakePosixError(EINTR);
-  file.RecordVersions(locked.GetInode());
-  if (file.peer_version != request.expected_peer_version.value_or(file.peer_version))
-    co_return MakePosixError(EINTR);
-  Buffer data = request.data;
-  if (request.writeback_check) {
-    data = CO_TRY(
-        co_await CheckWriteback(session, locked, file, offset, data, *request.writeback_check));
-    // A truncation may have overtaken it.
-    const uint64_t size = MakeAttributes(session, locked).status.size;
-    data = data.Slice(0, std::clamp(size, offset, offset + data.size()) - offset);
-  }
+  auto [offset, data, extends_file] = std::move(write);
   if (data.empty()) co_return offset;
   if (!request.writeback_check) RecordAppendState(session, file, request, offset);
   if (!reservation) {
     const std::vector<uint64_t> windows = ListWindowOffsets({offset, offset + data.size()});
     file.unreserved_windows.insert(windows.begin(), windows.end());
   }
-  if (offset + data.size() > file_size) ++file.growth_count;
+  if (extends_file) ++file.growth_count;
+  ++file.change_count;
   write_back.BufferWrite(*locked.cached, file, offset, std::move(data),
                          request.offset ? WriteKind::kPositioned : WriteKind::kAppend);
   reservation.reset();
@@ -173,10 +197,16 @@ Task<Result<>> SyncFile(Session& session, Handle& handle) {
     co_return synced;
   }
   const bool holds_lock = (session.locks.GetRights(file.inode) & lock::kRead) != 0;
+  const bool may_have_loss = session.lost_writes.MayHaveUnreportedLoss(file.inode);
   CO_TRY(co_await session.write_back.Flush(file));
   // Another node makes its writes durable before it gives up X.
   if (!holds_lock) std::ignore = CO_TRY(co_await session.locks.Acquire({file.inode, lock::kModeS}));
   CO_TRY(co_await FlushOnPeers(session, file.inode));
+  if (may_have_loss && CO_TRY(co_await session.lost_writes.ReportLoss(file.inode))) {
+    // One failure reports both records of the loss.
+    CO_TRY(handle.ReportDroppedChanges());
+    co_return MakePosixError(EIO);
+  }
   session.write_marks.RecordSync(file);
   co_return handle.ReportDroppedChanges();
 }

@@ -31,7 +31,8 @@ struct Locations {
 };
 
 struct FileStatus : InodeStatus {
-  Version emptied_version = 0;
+  Version reset_version = 0;  // Of its latest truncation to size 0, or release.
+  bool has_lost_writes = false;
 };
 
 // Returns nullopt if the inode cannot be read. An absent one has no links.
@@ -45,7 +46,11 @@ Task<std::optional<FileStatus>> ReadLocation(Session& session, InodeNumber numbe
       locations.user && inode->IsDirectory() && !IsAccessGranted(*inode, *locations.user, X_OK);
   if (inode->status.link_count > 0 && !is_hidden)
     location = {inode->parent, std::move(inode->name)};
-  co_return FileStatus{inode->status, inode->emptied_version};
+  const WriteLoss& loss = inode->write_loss;
+  const bool has_lost_buffer = loss.buffering_incarnation != 0 &&
+                               !session.membership.GetMap().IsLive(loss.buffering_incarnation);
+  co_return FileStatus{inode->status, std::max(inode->emptied_version, loss.release_version),
+                       loss.has_dropped_writes || has_lost_buffer};
 }
 
 // Like ReadLocation. The file counts as deleted once its name exists, as after a rerun.
@@ -110,32 +115,65 @@ Task<> InspectFiles(Session& session, std::vector<InterruptedWrites>& records,
   co_await WhenAll(std::move(tasks));
 }
 
-// Removes the files that have been deleted or emptied since, and with `owner` those of other users.
-// `blocks` are those of `records`.
-Task<> FilterFiles(Session& session, std::vector<InterruptedWrites>& records,
-                   const std::vector<Block>& blocks, const InterruptedWritesQuery& query) {
+// A truncation or release with a higher version has followed the writes that `record` lists. A peer
+// can truncate the file before the record is stored, or with a slower version clock.
+Version GetRecordVersion(const InterruptedWrites& record, const Block& block) {
+  return record.max_data_version == 0 ? block.version
+                                      : std::min(block.version, record.max_data_version);
+}
+
+// Removes the files that have been deleted, emptied or released since, and with `owner` those of
+// other users. `blocks` are those of the page's records.
+Task<> FilterFiles(Session& session, InterruptedWritesPage& page, const std::vector<Block>& blocks,
+                   const InterruptedWritesQuery& query) {
+  std::vector<InterruptedWrites>& records = page.records;
   const std::optional<uint32_t> owner = query.owner;
   std::map<InodeNumber, FileStatus> statuses;
   co_await RunWithTimeout(InspectFiles(session, records, statuses, query), kInspectionTimeout);
   for (size_t index = 0; InterruptedWrites & record : records) {
-    // A peer can truncate the file before the record is stored, or with a slower version clock.
-    Version record_version = blocks[index++].version;
-    if (record.max_data_version != 0) {
-      record_version = std::min(record_version, record.max_data_version);
-    }
+    const Version record_version = GetRecordVersion(record, blocks[index++]);
     std::erase_if(record.paths, [&](const auto& file) {
       const auto status = statuses.find(file.first);
       if (status == statuses.end()) {
         record.omitted_count += owner.has_value();
         return owner.has_value();
       }
-      return status->second.link_count == 0 || status->second.emptied_version > record_version ||
-             (owner && status->second.uid != *owner);
+      if (status->second.link_count == 0 || (owner && status->second.uid != *owner)) return true;
+      if (!status->second.has_lost_writes) return status->second.reset_version > record_version;
+      page.lost_inodes.push_back(file.first);
+      std::erase(page.synced_inodes, file.first);
+      return false;
     });
   }
   std::erase_if(records, [](const InterruptedWrites& record) {
     return record.paths.empty() && record.omitted_count == 0;
   });
+}
+
+// Returns what remains of `block` once the list is cleared: the files that have lost writes, which
+// only a release removes, and those whose inode has not answered in time.
+Task<Result<Buffer>> ClearRecord(Session& session, const Block& block) {
+  InterruptedWrites record = CO_TRY(DecodeBlock<InterruptedWrites>(block));
+  std::set<InodeNumber> cleared_inodes;
+  Semaphore reads(kConcurrentReadCount);
+  const auto inspect_file = [&](InodeNumber number) -> Task<> {
+    const Semaphore::Permit permit = co_await reads.Acquire();
+    Locations locations;
+    const std::optional<FileStatus> status = co_await ReadLocation(session, number, locations);
+    if (!status || status->link_count == 0 || !status->has_lost_writes) {
+      cleared_inodes.insert(number);
+    }
+  };
+  std::vector<Task<>> tasks;
+  tasks.reserve(record.paths.size());
+  for (const auto& [inode, path] : record.paths) tasks.push_back(inspect_file(inode));
+  co_await RunWithTimeout(WhenAll(std::move(tasks)), kInspectionTimeout);
+  const auto is_cleared = [&](const auto& file) { return cleared_inodes.contains(file.first); };
+  std::erase_if(record.paths, is_cleared);
+  std::erase_if(record.dropped_creates, is_cleared);
+  record.omitted_count = 0;
+  record.max_data_version = GetRecordVersion(record, block);
+  co_return record.paths.empty() ? Buffer() : EncodeTagged(record);
 }
 
 uint64_t GetRecordPosition(BlockNumber number) {
@@ -200,7 +238,7 @@ Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
 
   InterruptedWritesPage page;
   if (scan.remainder.count > 0) page.next_position = GetRecordPosition(scan.remainder.first);
-  std::vector<BlockNumber> removed_records;
+  std::vector<const Block*> cleared_blocks;
   size_t remaining_count = kMaxPageFileCount;
   for (const Block& block : scan.blocks) {
     const uint64_t position = GetRecordPosition(block.range.first);
@@ -221,15 +259,20 @@ Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
       page.next_position = position + end_index;
       break;
     }
-    if (query.removes_records) removed_records.push_back(block.range.first);
+    if (query.removes_records) cleared_blocks.push_back(&block);
   }
-  co_await FilterFiles(session, page.records, scan.blocks, query);
-  if (!removed_records.empty()) {
-    Change removal(session);
-    for (const BlockNumber number : removed_records) removal.PutBlock(number, {});
-    removal.Commit(Visibility::kImmediate);
-    co_await session.log.Checkpoint();
+  co_await FilterFiles(session, page, scan.blocks, query);
+  if (cleared_blocks.empty()) co_return page;
+  std::vector<Task<Result<Buffer>>> clearings;
+  clearings.reserve(cleared_blocks.size());
+  for (const Block* block : cleared_blocks) clearings.push_back(ClearRecord(session, *block));
+  std::vector<Buffer> remainders = CO_TRY(co_await WhenAllSucceed(std::move(clearings)));
+  for (size_t index = 0; index < remainders.size(); ++index) {
+    Change change(session);
+    change.PutBlock(cleared_blocks[index]->range.first, std::move(remainders[index]));
+    change.Commit(Visibility::kImmediate);
   }
+  co_await session.log.Checkpoint();
   co_return page;
 }
 

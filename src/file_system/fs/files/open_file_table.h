@@ -47,6 +47,27 @@ enum class FenceState : uint8_t {
   kLostFileLock,  // They were made under a file lock that the fence ended, and must be dropped.
 };
 
+// This node's part of WriteLoss::buffering_incarnation. See lost_writes.h.
+struct BufferMark {
+  bool Contains(Incarnation incarnation) const {
+    return std::ranges::find(incarnations, incarnation) != incarnations.end();
+  }
+  bool NeedsRemoval() const { return !incarnations.empty() && !is_removed; }
+
+  // Those of this process that the stored inode may name. Empty once the removal is durable.
+  std::vector<Incarnation> incarnations;
+  wal::Sequence sequence{};  // The record that a buffered write waits for.
+  bool is_removed = false;   // In a record up to OpenFile::last_sequence.
+};
+
+// A loss of writes that the file's inode does not show yet.
+struct PendingLoss {
+  // The writes followed this `data_version`. Unset if they belong to the node's crashed process.
+  std::optional<Version> data_version;
+  bool is_listed = false;  // As interrupted.
+  uint64_t repetition_count = 0;
+};
+
 struct Handle;
 
 enum class UploaderState : uint8_t { kIdle, kRunning };
@@ -65,7 +86,8 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
     return !buffer.IsEmpty() || pending_create || pending_truncation || has_lost_log;
   }
   bool NeedsFlush() const {
-    return HasVolatileChanges() || !unflushed_blocks.IsEmpty() || unflushed_name;
+    return HasVolatileChanges() || !buffer_mark.incarnations.empty() ||
+           !unflushed_blocks.IsEmpty() || unflushed_name;
   }
   void FailWritableHandles(int posix_errno, bool drops_changes = true) {
     ++failure_count;
@@ -97,6 +119,8 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   bool has_unmarked_writers = false;
 
   WriteBuffer buffer;
+  BufferMark buffer_mark;
+  size_t mark_pin_count = 0;  // Of the writes that rely on the mark, and are not buffered yet.
   Usage usage;
   TimePoint dirty_time;  // When it entered WriteBack's queue.
   UploaderState uploader_state = UploaderState::kIdle;
@@ -119,6 +143,9 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   // Counts the writes that have raised the size, and those of them that peers' kernels have seen.
   uint64_t growth_count = 0;
   uint64_t refreshed_growth_count = 0;
+  // Counts the changes of the contents, and those of them that peers' kernels have seen.
+  uint64_t change_count = 0;
+  uint64_t refreshed_change_count = 0;
 
   wal::Sequence last_sequence{};  // The last record that a flush must wait for.
   std::unique_ptr<PendingCreate> pending_create;
@@ -163,7 +190,8 @@ struct Handle {
   uint64_t failure_count = 0;  // The file's, at open.
   uint64_t reported_drop_number = 0;
   std::unique_ptr<ListingCursor> cursor;
-  bool has_lost_lock = false;  // It held a file lock when the node was fenced.
+  bool has_lost_lock = false;      // It held a file lock when the node was fenced.
+  bool has_refused_write = false;  // A crash has failed it, and it has lost a write since.
   Readahead readahead;
 };
 
@@ -173,6 +201,10 @@ struct InterruptionBacklog {
   std::map<InodeNumber, DroppedCreate> dropped_creates;  // Among those files.
   Version max_data_version = 0;                          // Of those files; see InterruptedWrites.
   std::set<Incarnation> marking_incarnations;  // Those of this process whose logs may have marks.
+  // The files whose writers have outlived the crash of `crashed_incarnation`, whose recovery lists
+  // them.
+  std::set<InodeNumber> resumed_inodes;
+  Incarnation crashed_incarnation = 0;
 };
 
 class OpenFileTable {
@@ -205,11 +237,14 @@ class OpenFileTable {
 
   ListingMemory& GetListingMemory() { return listing_memory_; }
   InterruptionBacklog& GetInterruptionBacklog() { return interruption_backlog_; }
+  std::map<InodeNumber, PendingLoss>& GetPendingLosses() { return pending_losses_; }
+  const std::map<InodeNumber, PendingLoss>& GetPendingLosses() const { return pending_losses_; }
 
  private:
   const size_t max_handle_count_;
   ListingMemory listing_memory_;
   InterruptionBacklog interruption_backlog_;
+  std::map<InodeNumber, PendingLoss> pending_losses_;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::map<InodeNumber, std::shared_ptr<OpenFile>> files_;
   std::map<InodeNumber, TimePoint> change_times_;  // Of each file's latest change.

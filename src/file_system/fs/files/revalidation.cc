@@ -53,7 +53,6 @@ void DropCreate(Session& session, OpenFile& file) {
 Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file,
                       std::shared_ptr<Condition> completed) {
   const Result<> result = co_await RedoChanges(session, *file);
-  file->has_lost_log = false;
   if (result) {
     session.write_back.ResumeFile(*file);
   } else {
@@ -63,6 +62,7 @@ Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file,
     session.write_back.FailFile(
         *file, {ErrorCode::kIo, "this node was fenced: " + DescribeError(result.error())});
   }
+  file->has_lost_log = false;
   session.write_back.SetRevalidating(file->inode, false);
   completed->NotifyAll();
 }
@@ -70,6 +70,7 @@ Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file,
 }  // namespace
 
 Task<> RevalidateOpenFiles(Session& session) {
+  session.lost_writes.ResumePendingLosses();
   const auto completed = std::make_shared<Condition>();
   const std::vector<std::shared_ptr<OpenFile>> files = session.open_files.ListFiles();
   for (size_t count = 0; const std::shared_ptr<OpenFile>& file : files) {
@@ -79,6 +80,8 @@ Task<> RevalidateOpenFiles(Session& session) {
     session.write_marks.RestoreMark(*file);
     if (file->fence_state != FenceState::kCurrent) {
       session.membership.GetScope().Spawn(RevalidateFile(session, file, completed));
+    } else if (file->buffer_mark.NeedsRemoval()) {
+      session.write_back.EnqueueFile(*file);
     }
   }
   const TimePoint deadline = session.loop.GetTime() + kLockTimeout;

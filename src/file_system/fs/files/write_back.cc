@@ -36,6 +36,7 @@ void ReleaseChanges(OpenFile& file, wal::Sequence durable_sequence) {
   if (file.pending_truncation && file.pending_truncation->IsDurable(durable_sequence)) {
     file.pending_truncation.reset();
   }
+  if (file.buffer_mark.is_removed && file.last_sequence <= durable_sequence) file.buffer_mark = {};
 }
 
 // A flush must not commit a part of a running append. Nor can it skip the append, whose call may
@@ -71,7 +72,8 @@ void WriteBack::RollBack(OpenFile& file, wal::Sequence last_sequence) {
   file.buffer.RollBack();
   if (file.pending_create) file.pending_create->sequence.reset();
   if (file.pending_truncation) file.pending_truncation->sequence.reset();
-  file.last_sequence = {};
+  file.last_sequence = file.buffer_mark.sequence = {};
+  file.buffer_mark.is_removed = false;
   file.usage = {};
   file.uploader_state = UploaderState::kIdle;
   if (!file.HasVolatileChanges()) file.fence_state = FenceState::kCurrent;
@@ -153,6 +155,7 @@ Task<bool> WriteBack::WaitForRoom(OpenFile& file) {
 void WriteBack::BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset, Buffer data,
                             WriteKind kind) {
   CHECK(file.fence_state == FenceState::kCurrent && file.writable_handle_count > 0);
+  if (file.buffer.GetDirty().IsEmpty()) file.unlink();  // The age of its mark does not count.
   file.buffer.Insert(offset, std::move(data), kind);
   session_.open_files.RecordChange(file.inode, session_.loop.GetTime());
   file.write_time = file.modify_time = session_.GetTimestamp();
@@ -188,7 +191,7 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
   for (size_t batch_index = 0; !file->buffer.GetUploading().IsEmpty(); ++batch_index) {
     if (batch_index > 0) co_await session_.log.WaitForCapacity();
     const Result<CommittedBatch> batch =
-        co_await commit.CommitBatch(file->buffer.GetUploading(), max_size);
+        co_await commit.CommitBatch(file->buffer.GetUploading(), max_size, scope);
     if (!batch) {
       if (GetPosixErrno(batch.error()) == ENOSPC &&
           !(is_unlinked && session_.space.HasDiskSpaceTimedOut())) {
@@ -217,7 +220,7 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
 Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
   for (;; co_await Sleep(kSpaceRetryInterval)) {
     const Result<> result = co_await Commit(cached);
-    if (result) co_return;
+    if (result) co_return session_.lost_writes.RemoveIdleBufferMark(cached);
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
     if (!file || !file->buffer.HasUncommittedData()) co_return;
     if (session_.space.HasDiskSpaceTimedOut()) co_return FailFile(*file, result.error());
@@ -238,8 +241,10 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
   if (pinned != nullptr) {
     co_await session_.log.WaitForCapacity();
     CO_TRY(co_await Commit(*pinned, UploadScope::kCompleteAppends));
-  } else if (file.buffer.HasUncommittedData()) {
+    session_.lost_writes.RemoveIdleBufferMark(*pinned);
+  } else if (file.buffer.HasUncommittedData() || file.buffer_mark.NeedsRemoval()) {
     if (kind != FlushKind::kInternal) co_await WaitForAppendEnd(session_, file);
+    co_await session_.lost_writes.WaitUntilStored(file.inode);
     for (;; co_await Sleep(kSpaceRetryInterval)) {
       const Result<> result = co_await LockAndCommit(file, UploadScope::kCompleteAppends);
       if (result) break;
@@ -335,6 +340,10 @@ void WriteBack::FailFile(OpenFile& file, const Error& error) {
   Log(LogLevel::kError, "dropped the uncommitted writes to {:?}: {}",
       ConvertToDisplayPath(session_.DescribePath(file.inode)), DescribeError(error));
   ++session_.loop.GetMetrics().GetValue("fs_write_drops_total");
+  if (file.buffer.HasUncommittedData() || file.has_lost_log) {
+    session_.lost_writes.RecordLoss(
+        file.inode, {.data_version = file.known_data_version, .is_listed = file.has_write_mark});
+  }
   file.buffer.DropUncommitted();
   file.staging_id = 0;
   file.incomplete_append_offset.reset();
@@ -360,7 +369,7 @@ void WriteBack::EnqueueFile(OpenFile& file) {
 
 void WriteBack::UpdateUsage(OpenFile& file) {
   const ByteRanges& dirty = file.buffer.GetDirty();
-  if (dirty.IsEmpty()) file.unlink();
+  if (dirty.IsEmpty() && !file.buffer_mark.NeedsRemoval()) file.unlink();
   const OpenFile::Usage previous =
       std::exchange(file.usage, {.memory_bytes = file.buffer.GetMemoryUsage(),
                                  .queued_bytes = file.is_linked() ? dirty.GetMemoryUsage() : 0,
@@ -390,9 +399,17 @@ void WriteBack::ReleaseDurableData() {
 
 Task<Result<>> WriteBack::LockAndCommit(OpenFile& file, UploadScope scope) {
   co_await session_.log.WaitForCapacity();
-  if (!file.buffer.HasUncommittedData()) co_return {};
+  if (!file.buffer.HasUncommittedData() && !file.buffer_mark.NeedsRemoval()) co_return {};
   const Result<LockedInode> locked = co_await LockInode(session_, {file.inode, lock::kModeX});
-  if (locked) co_return co_await Commit(*locked->cached, scope);
+  if (locked) {
+    CO_TRY(co_await Commit(*locked->cached, scope));
+    if (scope != UploadScope::kCompleteWindows) {
+      session_.lost_writes.RemoveIdleBufferMark(*locked->cached);
+    }
+    co_return {};
+  }
+  file.buffer_mark = {};
+  if (!file.buffer.HasUncommittedData()) co_return {};
   FailFile(file, locked.error());
   co_return std::unexpected(locked.error());
 }

@@ -25,7 +25,7 @@ struct Session;
 // and commits it in the background, oldest first. See docs/write-back.md.
 //
 // A commit that finds no disk space is repeated. If one fails otherwise, the file's uncommitted
-// data is dropped, its writable handles fail from then on, and it is listed as interrupted.
+// data is dropped, its writable handles fail from then on, and it has lost writes.
 class WriteBack {
  public:
   // Dirty data is committed at this age at the latest.
@@ -56,6 +56,9 @@ class WriteBack {
   // The caller has pinned X on `cached`.
   void BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset, Buffer data,
                    WriteKind kind);
+
+  // Has the file's dirty data committed, and its buffer mark removed, within kMaxDirtyAge.
+  void EnqueueFile(OpenFile& file);
 
   // The system call of the file's last append has ended.
   void EndAppend(OpenFile& file);
@@ -94,7 +97,6 @@ class WriteBack {
  private:
   DirtyLevel GetDirtyLevel(const OpenFile& file) const;
   bool IsUnderPressure() const { return usage_.queued_bytes > buffer_budget_bytes_ / 2; }
-  void EnqueueFile(OpenFile& file);
   // Call after each change to the file's buffer or hook.
   void UpdateUsage(OpenFile& file);
   void ReleaseDurableData();

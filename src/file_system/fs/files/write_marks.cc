@@ -32,7 +32,9 @@ void WriteMarks::MarkFile(Change& change, OpenFile& file) {
 }
 
 void WriteMarks::RecordSync(OpenFile& file) {
-  if (file.is_synced || file.failure_count > 0 || file.buffer.HasUncommittedData()) return;
+  if (file.is_synced || file.failure_count > 0 || file.buffer.HasUncommittedData() ||
+      file.mark_pin_count > 0)
+    return;
   file.is_synced = true;
   RestoreMark(file);
 }
@@ -55,6 +57,7 @@ void WriteMarks::UnmarkFile(OpenFile& file) {
 }
 
 void WriteMarks::RecordInterruption(OpenFile& file) {
+  backlog_.resumed_inodes.erase(file.inode);
   if (!std::exchange(file.has_write_mark, false)) return;
   if (backlog_.unrecorded_paths.empty()) backlog_.max_data_version = 0;
   // Changes that were dropped may have followed a peer's truncation.
@@ -66,6 +69,12 @@ void WriteMarks::RecordInterruption(OpenFile& file) {
   if (const UnflushedName* name = file.unflushed_name.get(); name != nullptr && name->is_dropped) {
     backlog_.dropped_creates[file.inode] = {name->parent, name->name, name->uid};
   }
+  backlog_changed_.NotifyAll();
+}
+
+void WriteMarks::ListFile(InodeNumber inode) {
+  backlog_.max_data_version = UINT64_MAX;
+  backlog_.unrecorded_paths[inode] = session_.DescribePath(inode);
   backlog_changed_.NotifyAll();
 }
 
@@ -92,6 +101,8 @@ Task<> WriteMarks::Run() {
     if (incarnation == session_.membership.GetIncarnation()) continue;
     session_.membership.GetScope().Spawn(RemoveRecoveredMarks(incarnation));
   }
+  if (!backlog_.resumed_inodes.empty())
+    session_.membership.GetScope().Spawn(WithdrawResumedFiles());
   for (;;) {
     while (backlog_.unrecorded_paths.empty()) co_await backlog_changed_.Wait();
     co_await WaitForRecordSpace();
@@ -152,24 +163,56 @@ Task<> WriteMarks::StoreRecord(bool counts_only) {
   }
 }
 
-// This process has outlived the fence. Each file of that record has been completed, or is marked in
-// the new log, or gets a record from StoreRecord.
-Task<> WriteMarks::RemoveRecoveredMarks(Incarnation incarnation) {
+Task<Block> WriteMarks::WaitForRecoveryRecord(Incarnation incarnation) {
   cluster::Membership& membership = session_.membership;
   while (membership.GetMap().incarnations.contains(incarnation)) {
     co_await membership.GetChangeCondition().Wait();
   }
-  const BlockNumber number = GetRecoveryRecordNumber(incarnation);
-  for (Duration interval = kMinPollInterval; interval < kMaxPollInterval; interval *= 2) {
+  Block block;
+  for (Duration interval = kMinPollInterval; interval < kMaxPollInterval && !block.IsPresent();
+       interval *= 2) {
     co_await Sleep(interval);
-    if (!(co_await session_.metadata.Read(number)).value_or(Block()).IsPresent()) continue;
+    block =
+        (co_await session_.metadata.Read(GetRecoveryRecordNumber(incarnation))).value_or(Block());
+  }
+  co_return block;
+}
+
+// This process has outlived the fence. Each file of that record has been completed, or is marked in
+// the new log, or gets a record from StoreRecord.
+Task<> WriteMarks::RemoveRecoveredMarks(Incarnation incarnation) {
+  if ((co_await WaitForRecoveryRecord(incarnation)).IsPresent()) {
     while (!backlog_.unrecorded_paths.empty()) co_await backlog_changed_.Wait();
     Change removal(session_);
-    removal.PutBlock(number, {});
+    removal.PutBlock(GetRecoveryRecordNumber(incarnation), {});
     co_await session_.log.WaitUntilDurable(removal.Commit(Visibility::kImmediate));
-    break;
   }
   backlog_.marking_incarnations.erase(incarnation);
+}
+
+Task<> WriteMarks::WithdrawResumedFiles() {
+  const Block block = co_await WaitForRecoveryRecord(backlog_.crashed_incarnation);
+  Result<InterruptedWrites> record = DecodeBlock<InterruptedWrites>(block);
+  if (block.IsPresent() && record) {
+    for (const auto& [inode, path] : record->paths) {
+      const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
+      if (!backlog_.resumed_inodes.contains(inode) || !file || file->writable_handle_count == 0 ||
+          std::exchange(file->has_write_mark, true)) {
+        continue;
+      }
+      file->is_synced = path.ends_with(kSyncedSuffix);
+      RestoreMark(*file);
+      co_await YieldIfOverdue();
+    }
+    std::erase_if(record->paths, [this](const auto& file) {
+      return backlog_.resumed_inodes.contains(file.first);
+    });
+    Change change(session_);
+    const bool is_empty = record->paths.empty() && record->omitted_count == 0;
+    change.PutBlock(block.range.first, is_empty ? Buffer() : EncodeTagged(*record));
+    co_await session_.log.WaitUntilDurable(change.Commit(Visibility::kImmediate));
+  }
+  backlog_.resumed_inodes.clear();
 }
 
 }  // namespace wutong::fs

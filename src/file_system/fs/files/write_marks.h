@@ -24,6 +24,8 @@ class WriteMarks {
   void UnmarkFile(OpenFile& file);
   // Lists the file as interrupted, if it is marked.
   void RecordInterruption(OpenFile& file);
+  // Lists a file that has lost writes. It need not be marked or open.
+  void ListFile(InodeNumber inode);
 
   // Stores the records, and removes those that recoveries made of this process's earlier marks.
   // Start it once all marks have been restored. Never returns.
@@ -36,7 +38,11 @@ class WriteMarks {
   Task<> WaitForRecordSpace();
   // With `counts_only`, the record counts the backlog as omitted and leaves it unchanged.
   Task<> StoreRecord(bool counts_only = false);
+  // Returns an absent block if the recovery of `incarnation` has stored no record.
+  Task<Block> WaitForRecoveryRecord(Incarnation incarnation);
   Task<> RemoveRecoveredMarks(Incarnation incarnation);
+  // Turns the entries of InterruptionBacklog::resumed_inodes back into marks.
+  Task<> WithdrawResumedFiles();
 
   Session& session_;
   InterruptionBacklog& backlog_;

@@ -113,7 +113,8 @@ class NameInsertion {
     names_.SetEntry(change, 0, child.number, child.inode.status.mode & S_IFMT);
     if (file == nullptr) return change.Commit(visibility);
 
-    session_.write_marks.MarkFile(change, *file);
+    // No write waits for this record: a crash that loses it leaves no file.
+    session_.lost_writes.AddBufferMark(change, child, *file);
     file->known_data_version = child.inode.data_version;
     const cluster::ClusterMap& map = session_.membership.GetMap();
     file->unflushed_blocks.AddInode(map, child.number);

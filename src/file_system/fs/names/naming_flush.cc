@@ -19,6 +19,8 @@ bool HasCrashedWriter(const OpenFileTable& table, const OpenFile& file) {
 
 Task<Result<bool>> NamingFlush::FlushFile(NameLocks& names, CachedInode& cached) {
   const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
+  if (file) CO_TRY(file->CheckNoDroppedChanges());  // Its error names the cause.
+  CO_TRY(session_.lost_writes.CheckNoLoss(cached));
   if (!file) co_return true;
   const bool needs_flush = file->NeedsFlush() && flushed_inodes_.insert(file->inode).second;
   if (needs_flush) {
@@ -26,6 +28,7 @@ Task<Result<bool>> NamingFlush::FlushFile(NameLocks& names, CachedInode& cached)
     CO_TRY(co_await session_.write_back.Flush(*file));
   } else {
     CO_TRY(co_await session_.write_back.Commit(cached));
+    CO_TRY(session_.lost_writes.CheckNoLoss(cached));
   }
   CO_TRY(file->CheckNoDroppedChanges());
   if (HasCrashedWriter(session_.open_files, *file)) co_return MakePosixError(EIO);

@@ -29,7 +29,8 @@ bool HasActiveReservation(const cluster::Membership& membership, Incarnation inc
 
 // The check of the blocks' redundancy passes to the next process.
 bool IsFlushed(const OpenFile& file) {
-  return file.fence_state == FenceState::kCurrent && !file.HasVolatileChanges();
+  return file.fence_state == FenceState::kCurrent && !file.HasVolatileChanges() &&
+         file.buffer_mark.incarnations.empty();
 }
 
 // One range per file covers all its locks, apart from those of running programs.
@@ -114,6 +115,14 @@ void RestoreFile(OpenFileTable& table, const SavedFile& saved) {
   }
 }
 
+// Whether a handle has failed with a drop of the file's changes, and could have made some.
+bool HasFailedWriter(const SavedFile& file) {
+  return std::ranges::any_of(file.handles, [&file](const SavedHandle& handle) {
+    return !handle.is_directory && (handle.is_writable || handle.has_lost_lock) &&
+           handle.failure_count < file.last_drop_number;
+  });
+}
+
 Task<> RunCounted(Task<> task, std::shared_ptr<size_t> pending_count, Condition& completed) {
   co_await task;
   if (--*pending_count == 0) completed.NotifyAll();
@@ -162,7 +171,8 @@ SavedFiles FileHandover::SaveFiles() const {
       .last_handle_id = table.GetLastHandleId(),
       .locks = session_.file_locks.SaveLocks(),
       .marking_incarnations = session_.open_files.GetInterruptionBacklog().marking_incarnations,
-      .lists_all_unflushed_blocks = true};
+      .lists_all_unflushed_blocks = true,
+      .pending_losses = table.GetPendingLosses()};
   std::map<InodeNumber, std::vector<SavedHandle>> handles;
   for (const auto& [id, handle] : table.GetHandles()) {
     handles[handle->file->inode].emplace_back(id, handle->is_writable, handle->is_directory,
@@ -221,12 +231,21 @@ void RestoreOpenFiles(OpenFileTable& table, const SavedFiles& saved) {
   table.SetLastHandleId(saved.last_handle_id);
   for (const SavedFile& file : saved.files) {
     RestoreFile(table, file);
+    if (!saved.pending_losses && HasFailedWriter(file)) table.GetPendingLosses()[file.inode] = {};
     const bool has_writes = (file.has_write_mark && !file.is_synced) || file.has_unmarked_writers;
     if (has_writes && !saved.lists_all_unflushed_blocks) {
       table.FindFile(file.inode)->unflushed_blocks.AddUnknownBlocks(file.inode);
     }
   }
-  table.GetInterruptionBacklog().marking_incarnations = saved.marking_incarnations;
+  if (saved.pending_losses) table.GetPendingLosses() = *saved.pending_losses;
+  InterruptionBacklog& backlog = table.GetInterruptionBacklog();
+  backlog.marking_incarnations = saved.marking_incarnations;
+  backlog.crashed_incarnation = saved.crashed_incarnation;
+  for (const std::shared_ptr<OpenFile>& file : table.ListFiles()) {
+    if (saved.crashed_incarnation != 0 && file->writable_handle_count > 0) {
+      backlog.resumed_inodes.insert(file->inode);
+    }
+  }
 }
 
 // A file in an unavailable group delays this until the reservation expires.

@@ -44,6 +44,10 @@ struct SavedFiles {
   std::vector<file_lock::SavedLocks> locks;
   std::set<Incarnation> marking_incarnations;
   bool lists_all_unflushed_blocks = false;  // Release 0.3.0 omits those from before its restart.
+  // Unset if release 0.3.0, which gives no inode a buffer mark, has saved the state.
+  std::optional<std::map<InodeNumber, PendingLoss>> pending_losses;
+  Incarnation crashed_incarnation =
+      0;  // The last one of a process that has crashed, if it is known.
 };
 
 }  // namespace wutong::fs

@@ -135,6 +135,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
     if (!request.status.is_abandoned) file->record->ExchangeFailedWriter(std::nullopt);
     RecordInodeChange(context_, request, file->inode, request.node);
   }
+  handles_.MirrorFlushState(file->inode);
   request.SendReply(fuse_write_out{.size = static_cast<uint32_t>(size)});
   co_return Result<>{};
 }
@@ -316,6 +317,7 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
       arguments.fh, static_cast<int>(arguments.mode), arguments.offset, arguments.length,
       clears_set_id_bits, &request.status);
   overlay_.EndWrite(ordered, result ? std::optional(arguments.offset) : std::nullopt);
+  handles_.MirrorFlushState(file->inode);
   CO_TRY(result);
   file->is_dirty = true;
   InodeRecord& record = *file->record;
@@ -393,9 +395,7 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request, LockHolders& holders)
 Task<Result<>> FileHandlers::HandleSync(Request& request) {
   const fs::HandleId handle = request.arguments.ReadStruct<fuse_fsync_in>().fh;
   const HandleTable::FileCall file = handles_.BeginCall(handle);
-  const bool has_lost_writes = handles_.TakeCrashLoss(file->inode);
   CO_TRY(co_await FlushFile(*file, "fsync", context_.file_system.SyncFile(handle)));
-  if (has_lost_writes) co_return MakePosixError(EIO);
   request.SendReply();
   co_return Result<>{};
 }
@@ -410,7 +410,9 @@ Task<Result<>> FileHandlers::FlushFile(HandleTable::OpenFile& file, std::string_
                                        Task<Result<>> flush) {
   const TimePoint start_time = context_.loop.GetTime();
   const bool was_dirty = std::exchange(file.is_dirty, false);
-  if (const Result<> result = co_await flush; !result) {
+  const Result<> result = co_await flush;
+  handles_.MirrorFlushState(file.inode);
+  if (!result) {
     handles_.ReportWriteFailure(operation, file.inode, result.error());
     co_return result;
   }

@@ -37,7 +37,6 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
     file.watchdog_slot = context_.kernel.AddOpenFile(file.record->GetNode());
   file.needs_flush = file.mode.is_writable || is_created || (open_flags & O_TRUNC) != 0;
   if (file.needs_flush) {
-    crashed_inodes_.erase(file.inode);
     writers_.AddHandle(file.inode, opened.handle, FindOpenerProcess(opened.handle),
                        file.IsMappable());
   }
@@ -80,6 +79,19 @@ void HandleTable::MirrorHandle(fs::HandleId handle, bool is_directory,
                         .is_direct = file.is_direct,
                         .is_program = file.is_program,
                         .needs_flush = file.needs_flush});
+  MirrorFlushState(file.inode);
+}
+
+void HandleTable::MirrorFlushState(fs::InodeNumber inode) {
+  const std::shared_ptr<CrashMemory>& memory = context_.state.crash_state.memory;
+  if (!memory) return;
+  memory->incarnation = std::max(memory->incarnation, context_.file_system.GetIncarnation());
+  SharedTable<FlushedFileRecord>& flushed_files = context_.state.crash_state.flushed_files;
+  if (context_.file_system.HasOnlyFlushedWriters(inode)) {
+    flushed_files.StoreRecord({inode});
+  } else {
+    flushed_files.EraseRecord(inode);
+  }
 }
 
 void HandleTable::RecordVolatileState(fs::HandleId handle) {
@@ -150,6 +162,7 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
   }
   co_await context_.file_system.Close(handle, *kind);
   writers_.RemoveHandle(inode, handle);
+  MirrorFlushState(inode);
 }
 
 // Most render tools ignore these errors, so the log may be their only record.

@@ -62,10 +62,8 @@ class HandleTable {
   // Call after each request that may have released a lock on `inode`.
   void RecordUnlock(fs::InodeNumber inode);
 
-  // A crash may have lost writes to `inode`. Its writer may exit without seeing an error, so the
-  // next fsync(2) reports that, unless the file is first opened for writing again.
-  void RecordCrashLoss(fs::InodeNumber inode) { crashed_inodes_.insert(inode); }
-  bool TakeCrashLoss(fs::InodeNumber inode) { return crashed_inodes_.erase(inode) > 0; }
+  // Keeps the file's FlushedFileRecord current. Call it before the reply to each change or flush.
+  void MirrorFlushState(fs::InodeNumber inode);
 
   void ReportWriteFailure(std::string_view operation, fs::InodeNumber inode, const Error& error);
 
@@ -75,7 +73,6 @@ class HandleTable {
   HandlerContext& context_;
   SharedTable<HandleRecord>& records_ = context_.state.crash_state.handles;
   std::set<std::pair<fs::InodeNumber, fs::HandleId>> lockers_;  // Of RecordLock.
-  std::set<fs::InodeNumber> crashed_inodes_;
   std::map<fs::HandleId, OpenFile>& files_ = context_.state.open_files;
   FileWriters writers_{context_.loop, context_.file_system, context_.processes};
   int64_t& failed_write_count_ = context_.loop.GetMetrics().GetValue("fuse_failed_writes_total");

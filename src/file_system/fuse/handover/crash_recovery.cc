@@ -59,20 +59,47 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
   return saved;
 }
 
-// The recovery of the log lists the files as interrupted, so no handle counts as a writer again.
-fs::SavedFiles RecoverFiles(const CrashMemory& memory,
-                            const std::set<uint64_t>& unanswered_uniques) {
+std::set<fs::InodeNumber> ListResumableFiles(const CrashMemory& memory) {
+  std::set<fs::InodeNumber> inodes;
+  for (const FlushedFileRecord& file : memory.flushed_files.ListRecords()) inodes.insert(file.key);
+  const std::vector<HandleRecord> handles = memory.handles.ListRecords();
+  std::set<fs::HandleId> holder_handles;
+  for (const HolderRecord& holder : memory.holders.ListRecords())
+    holder_handles.insert(holder.handle);
+  // A former holder's write is refused, but no request names the process that stores into a page.
+  const bool has_former_holder = std::ranges::any_of(handles, [&](const HandleRecord& handle) {
+    return handle.has_volatile_state && holder_handles.contains(handle.key);
+  });
+  for (const HandleRecord& handle : handles) {
+    if (handle.has_volatile_state ||
+        (has_former_holder && handle.is_readable && handle.is_writable)) {
+      inodes.erase(handle.inode);
+    }
+  }
+  return inodes;
+}
+
+// The recovery of the log lists the files as interrupted, so no failed handle counts as a writer.
+fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>& unanswered_uniques,
+                            const std::set<fs::InodeNumber>& lost_inodes) {
+  const std::set<fs::InodeNumber> resumable_inodes = ListResumableFiles(memory);
   std::map<fs::InodeNumber, fs::SavedFile> files;
   std::set<fs::InodeNumber> changed_inodes;
   for (const HandleRecord& handle : ListKernelHandles(memory, unanswered_uniques)) {
+    const bool is_failed_writer = handle.needs_flush && (!resumable_inodes.contains(handle.inode) ||
+                                                         lost_inodes.contains(handle.inode));
     files[handle.inode].handles.push_back(
         {.id = handle.key,
+         .is_writable = handle.needs_flush && !is_failed_writer,
          .is_directory = handle.is_directory,
-         .has_lost_lock = handle.needs_flush || handle.has_volatile_state,
+         .has_lost_lock = is_failed_writer || handle.has_volatile_state,
          .has_program_lock = handle.is_program});
-    if (handle.needs_flush) changed_inodes.insert({handle.inode, handle.directory});
+    if (is_failed_writer) changed_inodes.insert({handle.inode, handle.directory});
   }
-  fs::SavedFiles saved{.last_handle_id = memory.last_handle};
+  fs::SavedFiles saved{.last_handle_id = memory.last_handle,
+                       .crashed_incarnation = memory.incarnation};
+  saved.pending_losses.emplace();
+  for (const fs::InodeNumber inode : lost_inodes) (*saved.pending_losses)[inode] = {};
   for (auto& [inode, file] : files) {
     file.inode = inode;
     // The next fsync(2) of each of these handles reports the loss.
@@ -118,21 +145,23 @@ void RequestDispatcher::RecoverState(const SavedHandlers& saved,
   context_.policy.nodes.RestoreState(saved.node_ids);
   context_.shared_memory_files.RestoreState(saved.shared_memory_files);
   std::set<fs::InodeNumber> inodes;
+  std::set<fs::InodeNumber> failed_mapper_inodes;
   for (const SavedOpenFile& file : saved.open_files) {
     handles_.RestoreHandle(file);
+    const bool has_failed = !context_.file_system.CheckHandle(file.handle);
     has_unreported_crash_ |= file.needs_flush;
-    if (file.needs_flush) handles_.RecordCrashLoss(file.inode);
     if (file.is_directory) continue;
     InodeRecord& record = *handles_.GetFile(file.handle).record;
     record.BeginPageDrop(/*includes_all_pages=*/true);
     record.EndPageDrop(/*includes_all_pages=*/true);
     record.TakeUnknownReaders();
     record.RecordReader(file.opener_id);
-    if (!context_.file_system.CheckHandle(file.handle)) record.ForbidTimeouts();
+    if (has_failed) record.ForbidTimeouts();
+    if (has_failed && file.is_readable && file.is_writable) failed_mapper_inodes.insert(file.inode);
     inodes.insert(file.inode);
   }
   for (const fs::InodeNumber inode : inodes) {
-    context_.checksums.RecordLostFileLock(inode);
+    if (failed_mapper_inodes.contains(inode)) context_.checksums.RecordLostFileLock(inode);
     InvalidateInode(inode);
   }
   holders_.RecoverLostLocks(saved, std::move(store), device);

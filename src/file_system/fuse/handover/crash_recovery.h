@@ -7,12 +7,17 @@
 
 namespace wutong::fuse {
 
-// Both omit the handles whose open is in `unanswered_uniques`. A handle that could write or had a
-// file lock fails with EIO.
+// The files whose writable handles can continue, unless a write to them is refused or dropped while
+// the node is down.
+std::set<fs::InodeNumber> ListResumableFiles(const CrashMemory& memory);
+
+// Both omit the handles whose open is in `unanswered_uniques`. A handle that had a file lock fails
+// with EIO, and so does one that could write, unless its file is resumable and not in
+// `lost_inodes`.
 SavedHandlers RecoverHandlers(const CrashMemory& memory,
                               const std::set<uint64_t>& unanswered_uniques);
-fs::SavedFiles RecoverFiles(const CrashMemory& memory,
-                            const std::set<uint64_t>& unanswered_uniques);
+fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>& unanswered_uniques,
+                            const std::set<fs::InodeNumber>& lost_inodes);
 
 // Whether `request` removes or moves a name whose lookup the crashed process may have answered. The
 // kernel must then repeat the call.

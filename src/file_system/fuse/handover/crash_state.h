@@ -45,6 +45,13 @@ struct HandleRecord {
   bool has_volatile_state = false;  // A file lock, or the offsets of a 32-bit listing.
 };
 
+// A file for which FileSystem::HasOnlyFlushedWriters holds. Erased before the reply to a write.
+struct FlushedFileRecord {
+  static constexpr size_t kCapacity = size_t{1} << 16;
+
+  fs::InodeNumber key = 0;
+};
+
 // A node of NodeIdTable.
 struct NodeRecord {
   static constexpr size_t kCapacity = size_t{1} << 22;
@@ -90,8 +97,10 @@ struct CrashMemory {
   // end with this one.
   std::atomic<bool> is_complete;
   fs::HandleId last_handle;
+  Incarnation incarnation;  // As of the latest open or change of a file.
   SharedSlots<RequestRecord> requests;
   SharedSlots<HandleRecord> handles;
+  SharedSlots<FlushedFileRecord> flushed_files;  // A missing record only fails the file's writers.
   SharedSlots<NodeRecord> nodes;
   SharedSlots<SharedMemoryRecord> shared_memory_files;
   SharedSlots<HolderRecord> holders;
@@ -103,6 +112,7 @@ struct CrashState {
     return {memory,
             SharedTable(memory->requests),
             SharedTable(memory->handles),
+            SharedTable(memory->flushed_files),
             SharedTable(memory->nodes),
             SharedTable(memory->shared_memory_files),
             SharedTable(memory->holders)};
@@ -111,6 +121,7 @@ struct CrashState {
   std::shared_ptr<CrashMemory> memory;
   SharedTable<RequestRecord> requests;
   SharedTable<HandleRecord> handles;
+  SharedTable<FlushedFileRecord> flushed_files;
   SharedTable<NodeRecord> nodes;
   SharedTable<SharedMemoryRecord> shared_memory_files;
   SharedTable<HolderRecord> holders;

@@ -223,8 +223,13 @@ void PageChecksums::RecordFormerHolder(fs::InodeNumber inode, Version data_versi
 fs::WritebackCheck PageChecksums::MakeCheck(fs::InodeNumber inode, uint64_t offset,
                                             const Buffer& data) const {
   const File* file = &files_.at(inode);
+  Version page_version = 0;
+  for (size_t position = 0; position < data.size(); position += kPageSize) {
+    const Page page = file->FindPage(offset + position);
+    page_version = std::max(page_version, page.is_known ? page.version : UINT64_MAX);
+  }
   return {std::bind_front(&File::MayBeOutdated, file, offset, data.size()),
-          std::bind_front(&PageChecksums::MergeContents, this, inode, offset, data)};
+          std::bind_front(&PageChecksums::MergeContents, this, inode, offset, data), page_version};
 }
 
 bool PageChecksums::File::MayBeOutdated(uint64_t offset, size_t size) const {

@@ -109,6 +109,9 @@ void MountKeeper::AddRequest(HeldRequest request) {
   const DeviceMessage& message = request.message;
   // The next process numbers its own markers.
   if (message.header.opcode == FUSE_NOTIFY_REPLY) return;
+  if (message.header.opcode == FUSE_WRITE && message.header.nodeid < kFirstSentinelNode) {
+    lost_inodes_.insert(message.header.nodeid);
+  }
   // The kernel would report an error to any later user of the file. Its writable handles fail.
   if (IsWriteBack(message) && message.header.nodeid < kFirstSentinelNode) {
     const fuse_write_out reply{.size = message.GetArguments().ReadStruct<fuse_write_in>().size};
@@ -116,13 +119,18 @@ void MountKeeper::AddRequest(HeldRequest request) {
   } else if (message.header.opcode == FUSE_FLUSH) {
     // A child closes the descriptors that it has inherited, and may be about to start the node.
     const uint64_t handle = message.GetArguments().ReadStruct<fuse_flush_in>().fh;
-    AnswerRequest(message, writer_handles_.contains(handle) ? ENOTCONN : 0);
+    AnswerRequest(message, IsFailedWriter(handle, message.header.nodeid) ? ENOTCONN : 0);
   } else if (const int posix_errno = ChooseErrno(message)) {
     AnswerRequest(message, posix_errno);
   } else {
     page_fill_count_ += FindLockedPages(message).has_value();
     requests_.push_back(std::move(request));
   }
+}
+
+bool MountKeeper::IsFailedWriter(fs::HandleId handle, fs::InodeNumber inode) const {
+  return writer_handles_.contains(handle) &&
+         (!resumable_inodes_.contains(inode) || lost_inodes_.contains(inode));
 }
 
 int MountKeeper::ChooseErrno(const DeviceMessage& message) const {
@@ -292,7 +300,7 @@ CrashedMount MountKeeper::MakeCrashedMount() const {
   crashed.mount.device_fd = descriptors_.node_device;
   crashed.mount.watchdog = descriptors_.watchdog;
   crashed.mount.handlers = RecoverHandlers(memory_, unanswered_uniques_);
-  crashed.files = RecoverFiles(memory_, unanswered_uniques_);
+  crashed.files = RecoverFiles(memory_, unanswered_uniques_, lost_inodes_);
   for (const auto& [message, crash_count] : requests_) {
     crashed.mount.requests.push_back(SaveRequest(message));
     if (crash_count > 0) crashed.crash_counts[message.header.unique] = crash_count;

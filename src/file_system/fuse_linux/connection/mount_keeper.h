@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "fuse/handover/crash_recovery.h"
 #include "fuse_linux/connection/crash_state_file.h"
 #include "fuse_linux/connection/device.h"
 
@@ -44,6 +45,8 @@ class MountKeeper {
   void AddRecordedRequest(const RequestRecord& record);
   // Answers or holds it.
   void AddRequest(HeldRequest request);
+  // Whether the `handle` of a request on `inode` could write, and fails in the next process.
+  bool IsFailedWriter(fs::HandleId handle, fs::InodeNumber inode) const;
   // Returns 0 if `message` may wait for the next process.
   int ChooseErrno(const DeviceMessage& message) const;
   void AnswerRequest(const DeviceMessage& message, int posix_errno) const;
@@ -63,6 +66,8 @@ class MountKeeper {
   bool has_node_exited_ = false;
   bool are_pages_dropped_ = false;
   std::set<fs::HandleId> writer_handles_;
+  const std::set<fs::InodeNumber> resumable_inodes_ = ListResumableFiles(memory_);
+  std::set<fs::InodeNumber> lost_inodes_;  // A write to each has been refused or dropped.
   std::set<uint64_t> unanswered_uniques_;  // Of the requests that the node has read.
   std::vector<HeldRequest> requests_;      // In the order of their arrival.
   size_t page_fill_count_ = 0;

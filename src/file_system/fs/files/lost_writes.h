@@ -1,0 +1,72 @@
+#pragma once
+
+#include "fs/files/open_file_table.h"
+
+namespace wutong::fs {
+
+struct CachedInode;
+struct Session;
+class Change;
+
+// Keeps the loss of accepted writes in the file's inode. See docs/write-back.md#lost-writes.
+//
+// A node gives the inode a durable *buffer mark* before it acknowledges a write that it has only
+// buffered, and removes the mark with the commit that empties the buffer, at the latest when it
+// releases X. So a node that finds the mark of another process knows that this buffer is gone,
+// without any step by a recoverer or by the writer's node.
+class LostWrites {
+ public:
+  struct MarkUnpinner {
+    void operator()(OpenFile* file) const { --file->mark_pin_count; }
+  };
+  using MarkPin = std::unique_ptr<OpenFile, MarkUnpinner>;
+
+  explicit LostWrites(Session& session) : session_(session) {}
+
+  // Marks `cached` in `change`, which logs it.
+  void AddBufferMark(Change& change, CachedInode& cached, OpenFile& file);
+  // Whether a write may be buffered now.
+  bool HasDurableMark(const CachedInode& cached, const OpenFile& file) const;
+  // The caller has pinned X. HasDurableMark holds until the result is destroyed.
+  Task<MarkPin> PinDurableMark(CachedInode& cached, OpenFile& file);
+  // Removes the mark from `inode`, which the caller logs together with the end of the buffer.
+  // Returns whether `inode` has changed.
+  bool RemoveBufferMark(Inode& inode, OpenFile& file);
+  // Logs the removal under X, if the file has a mark and no uncommitted data.
+  void RemoveIdleBufferMark(CachedInode& cached);
+  // Forgets the losses of `inode`, which the caller truncates to size 0 or releases.
+  void ClearLosses(Inode& inode, InodeNumber number) const;
+
+  // This node has dropped writes to the file. Stores that in the background.
+  void RecordLoss(InodeNumber inode, PendingLoss loss);
+  // Stores the losses that an earlier incarnation or process has recorded.
+  void ResumePendingLosses();
+  Task<> WaitUntilStored(InodeNumber inode);
+
+  // For rename and link: fails with EIO if the file has lost writes.
+  Result<> CheckNoLoss(const CachedInode& cached) const;
+  // False if the cached inode shows that ReportLoss would return false.
+  bool MayHaveUnreportedLoss(InodeNumber inode) const;
+  // For fsync(2), which must fail if this returns true: the file has a loss that no fsync has
+  // reported. The caller must not suspend before its reply.
+  Task<Result<bool>> ReportLoss(InodeNumber inode);
+  // Implements NodeFileSystem::ReleaseLostWrites.
+  Task<Result<bool>> ReleaseFile(InodeNumber inode);
+
+ private:
+  bool HasCurrentMark(const CachedInode& cached, const OpenFile& file) const;
+  // Whether the mark of `inode` stands for a buffer that this process does not have.
+  bool HasForeignMark(const Inode& inode, InodeNumber number) const;
+  bool HasLoss(const CachedInode& cached) const;
+  bool HasUnreportedLoss(const CachedInode& cached) const;
+  // Whether no truncation to size 0 has followed the writes of `loss`.
+  bool AffectsContents(const PendingLoss& loss, const Inode& inode) const;
+  // Replaces a foreign mark by the loss that it stands for.
+  void ConvertForeignMark(CachedInode& cached) const;
+  Task<> StorePendingLoss(InodeNumber inode);
+
+  Session& session_;
+  Condition loss_stored_;
+};
+
+}  // namespace wutong::fs

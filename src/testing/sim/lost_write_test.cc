@@ -1,0 +1,232 @@
+// A file whose accepted writes were dropped gets no new name, fails an fsync, and is listed.
+#include <fcntl.h>
+
+#include "sim/fault_test_fixture.h"
+#include "sim/restart_steps.h"
+
+namespace wutong::sim {
+namespace {
+
+constexpr size_t kPeer = 0;
+constexpr size_t kOtherPeer = 1;
+constexpr size_t kWriter = 3;
+const std::string kPath = "/partial";
+
+class LostWriteTest : public testing::Test {
+ protected:
+  // Leaves the handle open, and the data in the write buffer.
+  fs::HandleId BufferWrite(int flags = O_WRONLY | O_CREAT) {
+    const fs::HandleId handle = farm_.Call(kWriter, &PathClient::Open, kPath, flags);
+    farm_.Call(kWriter, &PathClient::Write, handle, 0, "new");
+    return handle;
+  }
+
+  fs::HandleId BufferOverwrite(int flags = O_WRONLY) {
+    farm_.Call(kPeer, &PathClient::WriteFile, kPath, "old");
+    return BufferWrite(flags);
+  }
+
+  void LoseOverwrite() {
+    BufferOverwrite();
+    farm_.KillAndRecover(kWriter, kPeer);
+  }
+
+  void PauseWriterUntilRecovered() {
+    const Incarnation incarnation = farm_.GetMembership(kWriter).GetIncarnation();
+    farm_.GetMachine(kWriter).Pause();
+    farm_.WaitForRecovery(incarnation, kPeer);
+  }
+
+  // Returns the errno of an fsync through a new descriptor.
+  int SyncFile(size_t index, int flags = O_RDONLY) {
+    const fs::HandleId handle = farm_.Call(index, &PathClient::Open, kPath, flags);
+    const int posix_errno =
+        GetErrno(farm_.RunTask(index, farm_.GetFileSystem(index).SyncFile(handle)));
+    farm_.Call(index, &PathClient::Close, handle);
+    return posix_errno;
+  }
+
+  // Counts the entries of the list that have lost writes.
+  size_t CountListedLosses(bool clears_list = false) {
+    farm_.RunFor(5s);
+    const fs::InterruptedWritesQuery query{.removes_records = clears_list};
+    return farm_.RunTask(kPeer, farm_.GetFileSystem(kPeer).ListInterruptedWrites(query))
+        .value()
+        .lost_inodes.size();
+  }
+
+  void ExpectNoNewName(size_t index) {
+    farm_.Call(kPeer, &PathClient::WriteFile, "/frame", "good");
+    EXPECT_EQ(GetErrno(farm_.TryCall(index, &PathClient::Link, kPath, "/link")), EIO);
+    EXPECT_EQ(GetErrno(farm_.TryCall(index, &PathClient::Rename, kPath, "/frame",
+                                     fs::RenameMode::kReplace)),
+              EIO);
+    EXPECT_EQ(GetErrno(farm_.TryCall(index, &PathClient::Rename, "/frame", kPath,
+                                     fs::RenameMode::kExchange)),
+              EIO);
+    EXPECT_EQ(farm_.Call(kPeer, &PathClient::ReadFile, "/frame"), "good");
+  }
+
+  void ExpectNoLoss(const std::string& contents) {
+    EXPECT_EQ(SyncFile(kPeer), 0);
+    EXPECT_TRUE(
+        farm_.TryCall(kPeer, &PathClient::Rename, kPath, "/frame", fs::RenameMode::kReplace));
+    EXPECT_EQ(farm_.Call(kPeer, &PathClient::ReadFile, "/frame"), contents);
+    EXPECT_EQ(CountListedLosses(), 0);
+  }
+
+  FaultTestFarm farm_;
+};
+
+TEST_F(LostWriteTest, PeersKnowOfTheFirstWriteOfANodeThatNeverReturns) {
+  LoseOverwrite();
+  ExpectNoNewName(kPeer);
+  EXPECT_EQ(SyncFile(kPeer, O_WRONLY), EIO);
+  EXPECT_EQ(SyncFile(kOtherPeer), 0);
+  ExpectNoNewName(kOtherPeer);
+  EXPECT_EQ(CountListedLosses(), 1);
+  farm_.ExpectClean();
+}
+
+TEST_F(LostWriteTest, RenameThatStartsBeforeTheRecoveryFails) {
+  BufferOverwrite(O_WRONLY | O_TRUNC);
+  farm_.KillNode(kWriter, /*is_power_loss=*/true);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kPeer, &PathClient::Rename, kPath, "/frame",
+                                   fs::RenameMode::kReplace)),
+            EIO);
+}
+
+TEST_F(LostWriteTest, LossOfANewFileOutlastsAStartOfItsNode) {
+  BufferWrite(O_WRONLY | O_CREAT | O_EXCL);
+  farm_.KillAndRecover(kWriter, kPeer);
+  farm_.StartNode(kWriter);
+  ASSERT_TRUE(farm_.WaitUntilHealthy());
+  ExpectNoNewName(kWriter);
+  EXPECT_EQ(SyncFile(kWriter), EIO);
+}
+
+TEST_F(LostWriteTest, LaterWriterDoesNotHideTheLoss) {
+  LoseOverwrite();
+  const fs::HandleId handle = farm_.Call(kPeer, &PathClient::Open, kPath, O_WRONLY);
+  farm_.Call(kPeer, &PathClient::Write, handle, std::nullopt, "more");
+  farm_.Call(kPeer, &PathClient::Close, handle);
+  ExpectNoNewName(kOtherPeer);
+  EXPECT_EQ(SyncFile(kOtherPeer), EIO);
+}
+
+TEST_F(LostWriteTest, EachLossIsReported) {
+  LoseOverwrite();
+  EXPECT_EQ(SyncFile(kPeer), EIO);
+  farm_.StartNode(kWriter);
+  ASSERT_TRUE(farm_.WaitUntilHealthy());
+  BufferWrite();
+  farm_.KillAndRecover(kWriter, kPeer);
+  EXPECT_EQ(SyncFile(kPeer), EIO);
+}
+
+TEST_F(LostWriteTest, TruncationToSizeZeroEndsTheLoss) {
+  LoseOverwrite();
+  farm_.Call(kPeer, &PathClient::WriteFile, kPath, "rerun");
+  ExpectNoLoss("rerun");
+}
+
+TEST_F(LostWriteTest, ReleaseEndsTheLossAndClearingTheListDoesNot) {
+  LoseOverwrite();
+  EXPECT_EQ(CountListedLosses(/*clears_list=*/true), 1);
+  EXPECT_EQ(CountListedLosses(), 1);
+  ExpectNoNewName(kPeer);
+  const fs::InodeNumber inode = farm_.Call(kPeer, &PathClient::GetAttributes, kPath).inode;
+  fs::NodeFileSystem& file_system = farm_.GetFileSystem(kOtherPeer);
+  EXPECT_TRUE(farm_.RunTask(kOtherPeer, file_system.ReleaseLostWrites(inode)).value());
+  EXPECT_FALSE(farm_.RunTask(kOtherPeer, file_system.ReleaseLostWrites(inode)).value());
+  ExpectNoLoss("old");
+  EXPECT_TRUE(farm_.RunTask(kOtherPeer, file_system.ListInterruptedWrites({}))->records.empty());
+}
+
+TEST_F(LostWriteTest, FlushedFileHasNoLoss) {
+  const fs::HandleId handle = BufferOverwrite();
+  ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Flush(handle)));
+  farm_.KillAndRecover(kWriter, kPeer);
+  ExpectNoLoss("new");
+}
+
+TEST_F(LostWriteTest, FileThatAPeerHasReadHasNoLoss) {
+  BufferOverwrite();
+  EXPECT_EQ(farm_.Call(kPeer, &PathClient::ReadFile, kPath), "new");
+  farm_.KillAndRecover(kWriter, kPeer);
+  ExpectNoLoss("new");
+}
+
+TEST_F(LostWriteTest, IdleStreamHasNoLoss) {
+  const std::string data = GenerateBytes(1, 2 * kMiB);
+  farm_.Call(kWriter, &PathClient::Write,
+             farm_.Call(kWriter, &PathClient::Open, kPath, O_WRONLY | O_CREAT), 0, data);
+  farm_.RunFor(3s);
+  farm_.KillAndRecover(kWriter, kPeer);
+  ExpectNoLoss(data);
+}
+
+TEST_F(LostWriteTest, RestartLeavesNoLoss) {
+  BufferOverwrite();
+  StopForRestart(farm_, kWriter);
+  ExpectNoLoss("new");
+}
+
+TEST_F(LostWriteTest, LossEndsWhenAFencedNodeStoresItsBuffer) {
+  const fs::HandleId handle = BufferOverwrite();
+  PauseWriterUntilRecovered();
+  ExpectNoNewName(kPeer);
+  EXPECT_EQ(SyncFile(kPeer), EIO);
+  farm_.GetMachine(kWriter).Resume();
+  farm_.Call(kWriter, &PathClient::Close, handle);
+  ExpectNoLoss("new");
+}
+
+TEST_F(LostWriteTest, FailedCloseAfterAFenceIsNoReport) {
+  const fs::HandleId handle = BufferOverwrite();
+  PauseWriterUntilRecovered();
+  const fs::InodeNumber inode = farm_.Call(kPeer, &PathClient::GetAttributes, kPath).inode;
+  ASSERT_TRUE(farm_.RunTask(kPeer, farm_.GetFileSystem(kPeer).SetAttributes(inode, {.size = 2})));
+  farm_.GetMachine(kWriter).Resume();
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, handle)), EIO);
+  ExpectNoNewName(kWriter);
+  EXPECT_EQ(SyncFile(kWriter), EIO);
+  EXPECT_EQ(CountListedLosses(), 1);
+}
+
+TEST_F(LostWriteTest, DropDoesNotAffectTheRerunOfAPeer) {
+  const fs::HandleId handle = BufferOverwrite();
+  PauseWriterUntilRecovered();
+  farm_.Call(kPeer, &PathClient::WriteFile, kPath, "rerun");
+  farm_.GetMachine(kWriter).Resume();
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, handle)), EIO);
+  ExpectNoLoss("rerun");
+}
+
+TEST_F(LostWriteTest, RefusedWriteBackIsALoss) {
+  farm_.Call(kPeer, &PathClient::WriteFile, kPath, "old");
+  const fs::HandleId handle = farm_.Call(kWriter, &PathClient::Open, kPath, O_RDWR);
+  const fs::WriteRequest request{
+      .handle = handle,
+      .offset = 0,
+      .data = Buffer::CopyFrom("new"),
+      .writeback_check = fs::WritebackCheck{
+          [] { return true; }, [](std::string_view) { return std::optional<Buffer>(); }}};
+  EXPECT_FALSE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Write(request)));
+  ExpectNoNewName(kPeer);
+  EXPECT_EQ(SyncFile(kPeer), EIO);
+  EXPECT_EQ(CountListedLosses(), 1);
+}
+
+TEST_F(LostWriteTest, MarkAddsNoRecordToAPublish) {
+  farm_.Call(kWriter, &PathClient::WriteFile, "/first", "frame");
+  farm_.RunFor(5s);
+  const int64_t& record_count =
+      farm_.GetMachine(kWriter).GetMetrics().GetValue("wal_records_total");
+  const int64_t first_count = record_count;
+  farm_.Call(kWriter, &PathClient::WriteFile, kPath, "frame");
+  EXPECT_EQ(record_count, first_count + 1);
+}
+
+}  // namespace
+}  // namespace wutong::sim

@@ -1,0 +1,176 @@
+"""A file whose accepted writes were dropped gets no new name, fails an fsync, and is listed."""
+
+import errno
+import json
+import os
+
+import pytest
+
+from local_cluster import run_wutong, wait_until
+from posix_support import get_errno
+from remote_interpreter import RemoteInterpreter
+
+MAP_FILE = "len(mapping := mmap.mmap(file.fileno(), 0))"
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    """No delay of a test ends the mount."""
+    return create_cluster(settings={"crash_timeout_seconds": 600})
+
+
+def crash_and_start(cluster):
+    cluster.kill_nodes(2)
+    cluster.start_node(2)
+
+
+def sync_file(path, flags=os.O_RDONLY):
+    """Returns the errno of an fsync through a new descriptor."""
+    descriptor = os.open(path, flags)
+    try:
+        return get_errno(os.fsync, descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def list_lost_paths(mount, *options):
+    failures = json.loads(run_wutong("interrupted", mount, "--json", *options).stdout)
+    return {file["path"] for failure in failures for file in failure["files"]
+            if file["has_lost_writes"]}
+
+
+def check_no_new_name(path):
+    assert get_errno(os.rename, path, path.with_name("frame")) == errno.EIO
+    assert get_errno(os.link, path, path.with_name("link")) == errno.EIO
+
+
+def lose_write(cluster, name):
+    """Appends to an existing file until a crash precedes the commit, which starts after 2 s."""
+    while True:
+        (cluster.mounts[0] / name).write_bytes(b"old")
+        with RemoteInterpreter(cluster.mounts[2] / name, "ab") as writer:
+            assert writer.evaluate_expression("file.write(b'new')") == "3"
+            crash_and_start(cluster)
+            assert writer.evaluate_expression("file.close()") == "EIO"
+        if (cluster.mounts[0] / name).read_bytes() == b"old":
+            return
+
+
+def test_loss_outlasts_close_and_restarts_until_file_is_rewritten(cluster):
+    peer, _, mount = cluster.mounts
+    (peer / "frame").write_bytes(b"good")
+    lose_write(cluster, "partial")
+    check_no_new_name(mount / "partial")
+    cluster.restart_node(2)
+    crash_and_start(cluster)
+    assert sync_file(mount / "partial", os.O_WRONLY) == errno.EIO
+    assert sync_file(peer / "partial") == 0
+    for directory in (mount, peer):
+        check_no_new_name(directory / "partial")
+    assert (peer / "frame").read_bytes() == b"good"
+    wait_until(lambda: list_lost_paths(peer) == {"/partial"})
+
+    (mount / "partial").write_bytes(b"rerun")
+    (peer / "partial").rename(peer / "frame")
+    assert list_lost_paths(peer) == set()
+
+
+def test_operator_releases_one_file(cluster):
+    peer = cluster.mounts[0]
+    for name in ("first", "second"):
+        lose_write(cluster, name)
+    wait_until(lambda: list_lost_paths(peer) == {"/first", "/second"})
+    list_lost_paths(peer, "--clear")
+    assert '"/first" (lost writes' in run_wutong("interrupted", peer).stdout
+    for path, message in ((peer / "absent", "No such file"), (peer, "not a regular file")):
+        result = run_wutong("interrupted", "--release", path, check=False)
+        assert result.returncode == 1 and message in result.stderr
+
+    assert "is released" in run_wutong("interrupted", "--release", peer / "first").stdout
+    assert "has no lost writes" in run_wutong("interrupted", "--release", peer / "first").stdout
+    assert sync_file(peer / "first") == 0
+    (cluster.mounts[1] / "first").rename(cluster.mounts[1] / "accepted")
+    check_no_new_name(peer / "second")
+    assert list_lost_paths(peer) == {"/second"}
+    assert "accepted" not in run_wutong("interrupted", peer).stdout
+
+
+@pytest.mark.parametrize("is_node_down", [True, False])
+def test_write_that_a_crash_refuses_is_a_loss(cluster, is_node_down):
+    """A peer's read has committed the first write, so the crash itself drops nothing."""
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "partial", "wb") as writer:
+        assert writer.evaluate_expression("file.write(b'head')") == "4"
+        assert (peer / "partial").read_bytes() == b"head"
+        cluster.kill_nodes(2)
+        if is_node_down:
+            assert writer.evaluate_expression("file.write(b'tail')") == "ENOTCONN"
+        cluster.start_node(2)
+        if not is_node_down:
+            assert writer.evaluate_expression("file.write(b'tail')") == "EIO"
+    check_no_new_name(mount / "partial")
+    assert sync_file(mount / "partial") == errno.EIO
+    check_no_new_name(peer / "partial")
+
+
+def test_stores_that_a_crash_drops_are_a_loss(cluster):
+    peer, _, mount = cluster.mounts
+    (peer / "mapped").write_bytes(b"old")
+    with RemoteInterpreter(mount / "mapped") as mapper:
+        assert mapper.evaluate_expression(MAP_FILE) == "3"
+        assert mapper.evaluate_expression("mapping.write(b'new')") == "3"
+        crash_and_start(cluster)
+        outcome = mapper.evaluate_expression("file.close()")
+    # The kernel's periodic write-back can precede the crash.
+    if (peer / "mapped").read_bytes() == b"old":
+        assert outcome == "EIO"
+        check_no_new_name(mount / "mapped")
+        assert sync_file(mount / "mapped") == errno.EIO
+        wait_until(lambda: list_lost_paths(peer) == {"/mapped"})
+
+
+def test_flushed_writers_continue_after_crash(cluster):
+    peer, _, mount = cluster.mounts
+    for name in ("idle", "mapped", "closed"):
+        (peer / name).write_bytes(b"old")
+    with (RemoteInterpreter(mount / "saved", "wb") as writer,
+          RemoteInterpreter(mount / "idle") as idler,
+          RemoteInterpreter(mount / "closed") as closer,
+          RemoteInterpreter(mount / "mapped") as mapper):
+        assert writer.evaluate_expression("file.write(b'head') and os.fsync(file)") == "None"
+        assert mapper.evaluate_expression(MAP_FILE) == "3"
+        assert mapper.evaluate_expression("mapping.write(b'N') and mapping.flush()") == "None"
+        cluster.kill_nodes(2)
+        assert closer.evaluate_expression("file.close()") == "None"
+        cluster.start_node(2)
+        crash_and_start(cluster)
+
+        (mount / "saved").rename(mount / "frame")
+        assert writer.evaluate_expression("file.write(b'tail') and file.close()") == "None"
+        assert mapper.evaluate_expression("mapping.write(b'EW') and mapping.flush()") == "None"
+        with RemoteInterpreter(mount / "idle") as job:
+            assert job.evaluate_expression(MAP_FILE) == "3"
+            assert job.evaluate_expression("mapping.write(b'job') and os.fsync(file)") == "None"
+        assert idler.evaluate_expression("file.read()") == "b'job'"
+    assert [(peer / name).read_bytes() for name in ("frame", "mapped", "idle")] == [
+        b"headtail", b"NEW", b"job"]
+    assert list_lost_paths(peer) == set()
+    cluster.check_file_system()
+
+
+def test_resumed_writer_is_listed_only_if_it_is_interrupted(cluster):
+    peer, _, mount = cluster.mounts
+    with (RemoteInterpreter(mount / "completed", "wb") as writer,
+          RemoteInterpreter(mount / "killed", "wb") as victim,
+          RemoteInterpreter(mount / "unflushed", "wb") as failed_writer):
+        for interpreter in (writer, victim, failed_writer):
+            assert interpreter.evaluate_expression("file.write(b'a') and os.fsync(file)") == "None"
+        assert failed_writer.evaluate_expression("file.write(b'b')") == "1"
+        crash_and_start(cluster)
+        assert writer.evaluate_expression("file.write(b'b') and file.close()") == "None"
+
+    def list_paths():
+        failures = json.loads(run_wutong("interrupted", peer, "--json").stdout)
+        return {file["path"] for failure in failures for file in failure["files"]}
+
+    wait_until(lambda: list_paths() == {"/killed", "/unflushed"})
