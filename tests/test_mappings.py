@@ -1,6 +1,9 @@
 """The write-back of a mapped page undoes no other change, and a mapping covers the file's size."""
 
 import contextlib
+import ctypes
+import fcntl
+import functools
 import mmap
 import multiprocessing
 import os
@@ -11,11 +14,12 @@ import time
 import pytest
 
 from local_cluster import is_process_running, wait_until
-from posix_support import allocate_range, requires_root, run_in_processes
+from posix_support import allocate_range, call_libc, libc, requires_root, run_in_processes
 from remote_interpreter import RemoteInterpreter
 
 RECORD = b"x" * 16
 PAGE_SIZE = mmap.PAGESIZE
+MS_SYNC = 4
 DIRTY_FIRST_BYTE = "(mapping := mmap.mmap(file.fileno(), 0)).write(b'M')"
 
 
@@ -321,3 +325,44 @@ def test_mapping_returns_no_old_page_after_forced_unmount(cluster):
         subprocess.run(["umount", "-f", cluster.mounts[2]], timeout=60)  # Aborts, and gives EBUSY.
         write_byte(peer_path, 0)
         assert process.evaluate_expression("mapping[:]") != "b'old'"
+
+
+def store_in_first_page(descriptor, offset, data):
+    """The mmap module would first call fstat, which gives the kernel the present size."""
+    libc.mmap.restype = ctypes.c_void_p
+    address = libc.mmap(None, PAGE_SIZE, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED,
+                        descriptor, ctypes.c_int64(0))
+    ctypes.memmove(address + offset, data, len(data))
+    call_libc("msync", ctypes.c_void_p(address), PAGE_SIZE, MS_SYNC)
+    call_libc("munmap", ctypes.c_void_p(address), PAGE_SIZE)
+
+
+@pytest.mark.parametrize("extend_file", [
+    lambda descriptor, offset, size: allocate_range(descriptor, 0, offset, size),
+    lambda descriptor, offset, size: os.pwrite(descriptor, b"\0", offset + size - 1)],
+    ids=["fallocate", "pwrite"])
+def test_locked_stores_into_growing_page_are_kept(directories, extend_file):
+    record_size, record_count, file_count = 100, 40, 40
+    next_number = multiprocessing.Value("i", 0)
+
+    def store_records(directory):
+        open_file = functools.cache(
+            lambda index: os.open(directory / str(index), os.O_CREAT | os.O_RDWR))
+        while True:
+            with next_number.get_lock():
+                file_index, record_index = divmod(next_number.value, record_count)
+                next_number.value += 1
+            if file_index >= file_count:
+                return
+            descriptor, offset = open_file(file_index), record_index * record_size
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, record_size, offset)
+            extend_file(descriptor, offset, record_size)
+            store_in_first_page(descriptor, offset, bytes([record_index + 1]) * record_size)
+            fcntl.lockf(descriptor, fcntl.LOCK_UN, record_size, offset)
+
+    exit_codes = run_in_processes([functools.partial(store_records, directory)
+                                   for directory in directories * 2])
+    assert exit_codes == [0] * len(exit_codes)
+    expected_contents = b"".join(bytes([index + 1]) * record_size for index in range(record_count))
+    assert [path.name for path in directories[0].iterdir()
+            if path.read_bytes() != expected_contents] == []

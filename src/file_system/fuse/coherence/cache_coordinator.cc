@@ -1,5 +1,7 @@
 #include "fuse/coherence/cache_coordinator.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "fuse/policy/timeouts.h"
@@ -323,22 +325,53 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
   co_await WaitForCalls(std::move(calls));
   co_await WaitForInvalidation(record->GetNode());
   while (record->pending_invalidation_count > 0) co_await invalidation_ended_.Wait();
+  std::optional<uint64_t> dropped_size;
   // A local change that needs no mutex can make the kernel discard the refresh too.
   for (PollIntervals intervals;; co_await Sleep(intervals.TakeInterval())) {
-    const std::optional<fs::InodeStatus> copy =
-        co_await kernel_.RefreshAttributes(RefreshTarget(*record));
+    const std::optional<fs::InodeStatus> copy = co_await RefreshAttributes(record);
     co_await WaitForSizeRefreshes(record);
     if (const CallList unlinks = record->GetDeferredUnlinks(); !unlinks.empty()) {
       co_await WaitForCalls(unlinks);
       record->ApplyDeferredUnlinks(unlinks.size());
     } else if (!copy || record->MatchesCopy(*copy)) {
-      break;
+      // A mapping may have filled the last page again, and the kernel zeroed it beyond an old size.
+      const uint64_t size = record->GetAttributes().status.size;
+      if (record->GetHandleCount() == 0 || !record->HasCachedPages() ||
+          record->GetMinimumSize() >= size || std::exchange(dropped_size, size) == size) {
+        break;
+      }
+      co_await DropAllPages(record);
     }
   }
   record->EndSynchronization(thread_id);
   const uint64_t time = policy_.lookups.AdvanceTime();
   record->permission_time = std::min(record->permission_time, time);
   record->acl_removal_time = std::min(record->acl_removal_time, time);
+}
+
+Task<std::optional<fs::InodeStatus>> CacheCoordinator::RefreshAttributes(InodePointer record) {
+  const FuseNodeId node = record->GetNode();
+  const auto completion = refresh_completions_[node] = std::make_shared<Event>();
+  const absl::Cleanup end_refresh = [&] {
+    refresh_completions_.erase(node);
+    completion->Set();
+  };
+  co_return co_await kernel_.RefreshAttributes(RefreshTarget(*record));
+}
+
+// This cannot wait for the mutex: the kernel discards each refresh until the call has ended.
+Task<> CacheCoordinator::PrepareGrowth(InodePointer record, uint64_t size) {
+  if (!record->HasReadableHandle() || size <= record->GetMinimumSize()) co_return;
+  // A refresh ends by truncating the pages to its size, and would erase a store beyond that.
+  if (const auto refresh = refresh_completions_.find(record->GetNode());
+      refresh != refresh_completions_.end()) {
+    const std::shared_ptr<Event> completion = refresh->second;
+    co_await completion->Wait();
+  }
+  // Linux 7.3 zeroes the last page beyond the old size, where a fill can put a peer's bytes.
+  if (record->GetMinimumSize() % Buffer::kPageSize != 0) {
+    record->ForgetSize(record->GetMinimumSize());
+  }
 }
 
 // A thread that holds a dropped page has not slept interruptibly since it took it. Concurrent

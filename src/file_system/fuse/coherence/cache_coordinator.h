@@ -64,6 +64,8 @@ class CacheCoordinator {
                                                      ReplyKind kind, const Call& call);
   // Gives the kernel `attributes`, and drops the older pages. Requires `record->mutex`.
   Task<> SynchronizeInode(InodePointer record, fs::Attributes attributes, ThreadId thread_id);
+  // Call before the reply to an fallocate(2) that can raise the kernel's size to `size`.
+  Task<> PrepareGrowth(InodePointer record, uint64_t size);
   // Starts to drop outdated pages, as KernelConnection::DropPages does. Opens and cached reads wait
   // for that.
   void DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size);
@@ -92,6 +94,7 @@ class CacheCoordinator {
   Task<std::vector<ThreadId>> ListPossibleReaders();
   Task<> RepeatInvalidation(InodePointer record);
   Task<> InvalidateLargeFile(InodePointer record);
+  Task<std::optional<fs::InodeStatus>> RefreshAttributes(InodePointer record);
   Task<> WaitForSizeRefreshes(InodePointer record);
   Task<> SynchronizeAfterDelay(InodePointer record);
   Task<> DropPages(InodePointer record, uint64_t offset, uint64_t size);
@@ -109,6 +112,7 @@ class CacheCoordinator {
   CachePolicy& policy_;
   std::multiset<uint64_t> suspect_entry_times_;  // Of the expiries of present entries in progress.
   std::set<FuseNodeId> revoked_files_;           // Of SynchronizeAfterDelay.
+  std::map<FuseNodeId, std::shared_ptr<Event>> refresh_completions_;  // Of RefreshAttributes.
   boost::unordered_flat_set<FuseNodeId> large_files_;  // Of ReleaseLargeFile, until FORGET.
   std::multiset<ThreadId> waiting_threads_;            // For a record's mutex.
   std::optional<TimePoint> reader_scan_time_;          // The start of the latest.

@@ -72,6 +72,15 @@ void PageChecksums::RecordPages(fs::InodeNumber inode, uint64_t offset, size_t s
   }
 }
 
+void PageChecksums::RaiseKernelSize(fs::InodeNumber inode, uint64_t offset, size_t size,
+                                    uint64_t kernel_size) {
+  for (uint64_t begin = offset; IsMappable(inode) && begin < offset + size; begin += kPageSize) {
+    Page page = files_.at(inode).FindPage(begin);
+    page.kernel_size = std::max(page.kernel_size, CountPageBytes(begin, kernel_size));
+    if (page.is_known) StorePage(files_.at(inode), begin, page);
+  }
+}
+
 void PageChecksums::RecordWriteback(fs::InodeNumber inode, uint64_t offset, std::string_view data) {
   File& file = files_.at(inode);
   for (uint64_t begin = offset; begin < offset + data.size(); begin += kPageSize) {
@@ -82,7 +91,9 @@ void PageChecksums::RecordWriteback(fs::InodeNumber inode, uint64_t offset, std:
       page.release_count = file.release_count;
     }
     page.is_known = true;
-    page.kernel_size = CountPageBytes(begin, offset + data.size());
+    const uint16_t kernel_size = CountPageBytes(begin, offset + data.size());
+    page.may_lack_tail |= page.kernel_size < kernel_size && IgnoresZeroedTail(inode, begin);
+    page.kernel_size = kernel_size;
     SetContents(inode, begin, page, data.substr(begin - offset, kPageSize));
     StorePage(file, begin, page);
   }
@@ -250,6 +261,12 @@ std::string_view PageChecksums::FindMergeBase(fs::InodeNumber inode, uint64_t of
   return may_merge ? original->bytes : std::string_view();
 }
 
+// The grant of a lock gives the kernel the file's size, and then drops the pages. So the data
+// beyond the size that a page was filled with is a peer's, which no local holder may overwrite.
+bool PageChecksums::IgnoresZeroedTail(fs::InodeNumber inode, uint64_t offset) const {
+  return !files_.at(inode).FindPage(offset).may_lack_write && !FindMergeBase(inode, offset).empty();
+}
+
 std::optional<Buffer> PageChecksums::MergeContents(fs::InodeNumber inode, uint64_t offset,
                                                    const Buffer& data,
                                                    std::string_view contents) const {
@@ -275,10 +292,16 @@ std::optional<Buffer> PageChecksums::MergeContents(fs::InodeNumber inode, uint64
     // A peer may have appended to the page, beyond the end of the write-back.
     const size_t compared_size = std::clamp<size_t>(size - position, page.size, kPageSize);
     // Only a version can show that no peer has changed a page which this node has truncated.
-    const bool is_unchanged = page.is_truncated && !page.may_lack_write &&
+    const bool is_unchanged = page.is_truncated && !page.may_lack_write && !page.may_lack_tail &&
                               page.version >= get_versions_(inode).peer_version;
-    if (!file.IsCurrent(page) && !is_unchanged &&
-        page.checksum != ComputePageChecksum(contents.substr(position, compared_size))) {
+    const bool restores_tail =
+        position + page.kernel_size < end && IgnoresZeroedTail(inode, offset + position);
+    for (size_t index = position + page.kernel_size; restores_tail && index < end; ++index) {
+      if (merged.data()[index] == 0) merged.GetMutableData()[index] = original[index - position];
+    }
+    if (restores_tail ||
+        (!file.IsCurrent(page) && !is_unchanged &&
+         page.checksum != ComputePageChecksum(contents.substr(position, compared_size)))) {
       if (original.empty()) return std::nullopt;
       const bool is_consistent = MergePage(original, contents.substr(position),
                                            {merged.GetMutableData() + position, end - position});

@@ -43,6 +43,8 @@ class PageChecksums {
   // followed by zeros. The kernel's size is at least `kernel_size`.
   void RecordPages(fs::InodeNumber inode, uint64_t offset, size_t size,
                    const std::vector<Buffer>& pieces, uint64_t kernel_size);
+  // Before the reply of that fill, the kernel has been seen to have `kernel_size`.
+  void RaiseKernelSize(fs::InodeNumber inode, uint64_t offset, size_t size, uint64_t kernel_size);
   // The file system has accepted the write-back of `data`.
   void RecordWriteback(fs::InodeNumber inode, uint64_t offset, std::string_view data);
 
@@ -92,6 +94,7 @@ class PageChecksums {
     bool is_known : 1 = false;
     bool is_filled : 1 = false;
     bool may_lack_write : 1 = false;  // Of this node.
+    bool may_lack_tail : 1 = false;   // See IgnoresZeroedTail.
     bool is_fenced : 1 = false;       // The kernel got it before a fence.
     bool is_truncated : 1 = false;    // By this node, since the kernel got it.
     uint16_t size = 0;
@@ -103,7 +106,7 @@ class PageChecksums {
     Page FindPage(uint64_t offset) const;
     bool IsCurrent(Page page) const {
       return page.is_known && page.release_count == release_count && !page.may_lack_write &&
-             !is_disconnected;
+             !page.may_lack_tail && !is_disconnected;
     }
     bool MayBeOutdated(uint64_t offset, size_t size) const;
 
@@ -122,6 +125,8 @@ class PageChecksums {
   void StorePage(File& file, uint64_t offset, Page page);
   // Returns the original bytes of the page if its changes may be merged, and otherwise none.
   std::string_view FindMergeBase(fs::InodeNumber inode, uint64_t offset) const;
+  // Whether the zeros from the page's `kernel_size` on are known to be no stores.
+  bool IgnoresZeroedTail(fs::InodeNumber inode, uint64_t offset) const;
   std::optional<Buffer> MergeContents(fs::InodeNumber inode, uint64_t offset, const Buffer& data,
                                       std::string_view contents) const;
   Task<> EvictLargestFile();

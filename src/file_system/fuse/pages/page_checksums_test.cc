@@ -164,6 +164,16 @@ TEST_F(PageChecksumsTest, RefusesZerosOnlyOverBytesThatWereReadBeyondKernelSize)
   }
 }
 
+TEST_F(PageChecksumsTest, LockedPageKeepsBytesThatKernelHasZeroedBeyondItsSize) {
+  using std::literals::operator""s;
+  checksums_.KeepOriginal(kInode, 0, OriginalPages::Purpose::kLock);
+  checksums_.RecordPages(kInode, 0, kPageSize, {Buffer::CopyFrom("abP")}, /*kernel_size=*/1);
+  checksums_.RaiseKernelSize(kInode, 0, kPageSize, /*kernel_size=*/2);
+  EXPECT_EQ(WriteBackPage("a\0\0M"s, "abP\0"s), "a\0PM"s);
+  // The kernel's page still lacks the peer's byte.
+  EXPECT_EQ(WriteBackPage("a\0\0N"s, "a\0PM"s), "a\0PN"s);
+}
+
 TEST_F(PageChecksumsTest, RefusesEveryPageUntilHandlesFromBeforeLostFileLockAreClosed) {
   checksums_.RecordLostFileLock(kInode);
   checksums_.AddHandle(kInode, kHandle + 1);

@@ -61,7 +61,9 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
     context_.checksums.RecordPages(request.inode, arguments.offset, arguments.size, pieces,
                                    record->GetMinimumSize());
     if (!record->IsSizeKnown() && end_offset > record->GetMinimumSize()) {
-      CO_TRY(co_await LowerKernelSize(record));
+      const uint64_t kernel_size = CO_TRY(co_await LowerKernelSize(record));
+      context_.checksums.RaiseKernelSize(request.inode, arguments.offset, arguments.size,
+                                         kernel_size);
       // VerifyWrittenPages does not see a page before its reply.
       if (!context_.checksums.HasFillFlags(request.inode, arguments.offset, arguments.size))
         continue;
@@ -71,7 +73,7 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
 }
 
 // This must not wait for a larger size: Linux 7.3 needs the last page before it raises its own.
-Task<Result<>> PageFills::LowerKernelSize(InodePointer record) {
+Task<Result<uint64_t>> PageFills::LowerKernelSize(InodePointer record) {
   const fs::InodeNumber inode = std::to_underlying(record->GetNode());
   std::weak_ptr<Sizes> refreshed_sizes;  // Of the latest refresh, while it runs.
   const TimePoint deadline = context_.loop.GetTime() + kRefreshTimeout;
@@ -80,7 +82,7 @@ Task<Result<>> PageFills::LowerKernelSize(InodePointer record) {
     const std::optional<uint64_t> kernel_size =
         co_await context_.kernel.ReadCachedSize(RefreshTarget(*record));
     const uint64_t size = record->GetAttributes().status.size;
-    if (!kernel_size || *kernel_size <= size) co_return {};
+    if (!kernel_size || *kernel_size <= size) co_return kernel_size.value_or(0);
     // The kernel discards each refresh during a local call that changes the size. A truncation
     // keeps the file's lock, but a write-through WRITE may be waiting for these pages. The kernel
     // repeats a read-ahead that has failed.

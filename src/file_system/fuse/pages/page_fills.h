@@ -15,8 +15,8 @@ class PageFills {
                                               fuse_read_in arguments);
 
  private:
-  // Returns when the kernel's size does not exceed the record's, or cannot be read.
-  Task<Result<>> LowerKernelSize(InodePointer record);
+  // Returns the kernel's size once it does not exceed the record's, or 0 if it cannot be read.
+  Task<Result<uint64_t>> LowerKernelSize(InodePointer record);
 
   HandlerContext& context_;
   TaskScope refreshes_;
