@@ -6,6 +6,7 @@
 #include "fuse/coherence/queue_barrier.h"
 #include "fuse/coherence/unlinked_inodes.h"
 #include "fuse/connection_state.h"
+#include "fuse/handlers/gateway_listings.h"
 #include "fuse/pages/append_calls.h"
 #include "fuse/pages/page_checksums.h"
 #include "fuse/pending_mount_tracker.h"
@@ -36,6 +37,7 @@ struct HandlerContext {
   SharedMemoryFiles& shared_memory_files = state.shared_memory_files;
   AppendCalls appends{loop, file_system, kernel, processes};
   UnlinkedInodes unlinked_inodes{loop, file_system, processes, policy};
+  GatewayListings gateway_listings{processes, state};
   std::shared_ptr<PendingMountTracker> pending_mounts = std::make_shared<NoPendingMounts>();
   int64_t& alias_count = loop.GetMetrics().GetValue("fuse_directory_aliases_total");
   int64_t& retry_count = loop.GetMetrics().GetValue("fuse_rename_retries_total");

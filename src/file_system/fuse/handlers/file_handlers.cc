@@ -321,10 +321,12 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
   CO_TRY(result);
   file->is_dirty = true;
   InodeRecord& record = *file->record;
+  const bool keeps_size = (arguments.mode & FALLOC_FL_KEEP_SIZE) != 0;
+  const uint64_t size = keeps_size ? 0 : arguments.offset + arguments.length;
+  co_await context_.cache.PrepareGrowth(file->record, size);
   context_.cache.InvalidateAttributes(file->record);
   record.RecordCall(request.call, KernelInode::Effect::kChangesAttributes);
-  const bool keeps_size = (arguments.mode & FALLOC_FL_KEEP_SIZE) != 0;
-  record.RecordGrowth(keeps_size ? 0 : arguments.offset + arguments.length);
+  record.RecordGrowth(size);
   if (is_zeroing && record.HasPages()) {
     co_await context_.kernel.DropPages(request.node, arguments.offset, arguments.length);
   }
@@ -361,6 +363,7 @@ Task<Result<>> FileHandlers::HandleReadDirectory(Request& request) {
       entry.next_offset = file->listing_offsets->AddOffset(entry.next_offset);
     }
   }
+  context_.gateway_listings.RecordEntries(request, arguments.fh, entries);
   request.SendBytes(EncodeListing(entries, arguments.size));
   co_return Result<>{};
 }

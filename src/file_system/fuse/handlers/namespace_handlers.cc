@@ -339,7 +339,8 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   if (decision.kind == DecisionKind::kAbsent) {
     if (entry->attributes.inode == 0) reply.entry_timeout = entry_timeout;
     InvalidateChangedStickyParents(context, request);
-    SendEntry(context, request, reply);
+    if (!context.gateway_listings.SendPlaceholder(request, key.name))
+      SendEntry(context, request, reply);
     co_return true;
   }
   const InodePointer& record = reply.record =

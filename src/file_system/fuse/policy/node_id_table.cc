@@ -23,9 +23,9 @@ NodeIdTable::NodeList NodeIdTable::ListNodes(fs::InodeNumber inode) const {
 }
 
 FuseNodeId NodeIdTable::CreateAlias(fs::InodeNumber inode) {
-  FuseNodeId alias = FuseNodeId::kNone;
+  FuseNodeId alias = kPlaceholderNode;
   // A crash resets the count.
-  while (alias == FuseNodeId::kNone || inodes_by_alias_.contains(alias)) {
+  while (alias == kPlaceholderNode || inodes_by_alias_.contains(alias)) {
     alias = FuseNodeId{kAliasBit | MixBits(MixBits(inode) + ++alias_count_)};
   }
   aliases_[inode].push_back(alias);

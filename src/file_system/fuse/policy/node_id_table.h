@@ -36,6 +36,10 @@ class NodeIdTable {
     FuseNodeId node = FuseNodeId::kNone;  // Unset for kImpossible.
   };
 
+  static constexpr uint64_t kAliasBit = uint64_t{1} << (kBlockIndexBitCount - 1);
+  // An alias of no inode. See GatewayListings.
+  static constexpr FuseNodeId kPlaceholderNode{kAliasBit};
+
   static bool IsAlias(FuseNodeId node) { return (std::to_underlying(node) & kAliasBit) != 0; }
   // An alias that has been forgotten gives the number of no inode.
   fs::InodeNumber ResolveNode(FuseNodeId node) const;
@@ -95,7 +99,6 @@ class NodeIdTable {
 
  private:
   // Inodes are in the lower half of each group.
-  static constexpr uint64_t kAliasBit = uint64_t{1} << (kBlockIndexBitCount - 1);
 
   enum class State : uint8_t { kPlaced, kMoving, kRetired };
   struct Node {
