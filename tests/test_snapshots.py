@@ -34,6 +34,15 @@ def list_differences(source, copy):
     return subprocess.run(command, check=True, capture_output=True, timeout=60).stdout.splitlines()
 
 
+def update_backup(farm, snapshot_directory, backup):
+    """Turns a backup of the snapshot "old" into one of "new", as the manual does."""
+    names = subprocess.run([WUTONG, "snapshot", "diff", farm, "old", "new", "--names", "-0"],
+                           check=True, capture_output=True, timeout=60).stdout
+    subprocess.run(["rsync", "-aHAX", "--ignore-times", "--from0", "--files-from=-",
+                    "--delete-missing-args", "--force", f"{snapshot_directory}/new/", backup],
+                   input=names, check=True, timeout=60)
+
+
 def test_manual(cluster, snapshot_directory):
     farm, peer, _ = cluster.mounts
     backup = cluster.directory / "backup"
@@ -77,11 +86,7 @@ def test_incremental_backup_equals_the_newer_snapshot(cluster, snapshot_director
                "mkdir -p to_directory/d replaced/new; echo 2 | tee linked '#name' $'new\\nline';"
                "echo 2 > new; touch -r same_size new; mv new same_size; chmod 700 a")
     run_wutong("snapshot", "create", farm, "new")
-    names = subprocess.run([WUTONG, "snapshot", "diff", farm, "old", "new", "--names", "-0"],
-                           check=True, capture_output=True, timeout=60).stdout
-    subprocess.run(["rsync", "-aHAX", "--ignore-times", "--from0", "--files-from=-",
-                    "--delete-missing-args", "--force", f"{snapshot_directory}/new/", backup],
-                   input=names, check=True, timeout=60)
+    update_backup(farm, snapshot_directory, backup)
     assert list_differences(snapshot_directory / "new", backup) == []
     assert list_differences(snapshot_directory / "new", peer) == []
 
@@ -193,3 +198,18 @@ def test_mount_refuses_other_users_if_the_node_does(create_cluster):
         assert "Permission denied" in run_as_user(NOBODY, "cat", directory / "first/script").stderr
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True, timeout=60)
+
+
+@pytest.mark.parametrize("script", ["echo 2 > notes", "chmod 751 ."])
+def test_incremental_backup_keeps_hard_links_of_changed_root(cluster, snapshot_directory, script):
+    farm, backup = cluster.mounts[0], cluster.directory / "backup"
+    (farm / "assets").mkdir()
+    (farm / "library").write_text("1")
+    os.link(farm / "library", farm / "assets/library")
+    run_wutong("snapshot", "create", farm, "old")
+    subprocess.run(["bash", "-ec", script], cwd=farm, check=True, timeout=60)
+    run_wutong("snapshot", "create", farm, "new")
+    run_wutong("snapshot", "mount", farm, snapshot_directory)
+    subprocess.run(["rsync", "-aHAX", f"{snapshot_directory}/old/", backup], check=True, timeout=60)
+    update_backup(farm, snapshot_directory, backup)
+    assert list_differences(snapshot_directory / "new", backup) == []

@@ -11,8 +11,8 @@ void Change::PutInode(CachedInode& cached) {
   if (std::ranges::find(inodes_, &cached) == inodes_.end()) inodes_.push_back(&cached);
 }
 
-void Change::PreserveBlock(BlockHistory& history, InodeNumber owner, uint64_t max_generation,
-                           auto encode_block) {
+void Change::PreserveBlock(BlockHistory& history, InodeNumber owner, uint64_t min_generation,
+                           uint64_t max_generation, auto encode_block) {
   const cluster::SnapshotTable& table = session_.membership.GetMap().snapshots;
   if (!table.HasSnapshotIn(0, table.generation)) return;
   if (table.FindInPhase(cluster::SnapshotPhase::kStarting) != nullptr &&
@@ -22,7 +22,8 @@ void Change::PreserveBlock(BlockHistory& history, InodeNumber owner, uint64_t ma
   history.owner = owner;
   const uint64_t generation = std::min(table.generation, max_generation);
   if (history.generation >= generation) return;
-  const uint64_t first_generation = std::exchange(history.generation, generation);
+  const uint64_t first_generation =
+      std::max(min_generation, std::exchange(history.generation, generation));
   if (!table.HasSnapshotIn(first_generation, generation - 1)) return;
   Buffer block = encode_block();
   if (block.empty()) return;
@@ -34,25 +35,24 @@ void Change::PreserveBlock(BlockHistory& history, InodeNumber owner, uint64_t ma
   AttachBlock(number, std::move(block));
 }
 
-// An inode keeps the generation in which it lost its last link. No later snapshot has it or its
-// map.
+// An inode keeps the generation in which it lost its last link, or became excluded. No later
+// snapshot has it or its map.
 void Change::PreserveInode(CachedInode& cached) {
   BlockHistory& history = cached.inode.GetHistory();
   if (history.is_excluded || cached.inode.status.link_count == 0) return;
-  PreserveBlock(history, 0, UINT64_MAX, [&cached] { return cached.image; });
+  PreserveBlock(history, 0, 0, UINT64_MAX, [&cached] { return cached.image; });
 }
 
 void Change::PreservePage(const CachedInode& file, MapPage& page) {
-  const BlockHistory& history = file.inode.GetHistory();
-  if (history.is_excluded) return;
-  PreserveBlock(page.history, file.number,
-                file.inode.status.link_count == 0 ? history.generation : UINT64_MAX,
+  const auto [first, end] = GetVisibleGenerations(file.inode);
+  if (first == end) return;
+  PreserveBlock(page.history, file.number, first, end,
                 [&page] { return page.extents.empty() ? Buffer() : EncodeTagged(page); });
 }
 
 void Change::PreserveBucket(const CachedInode& directory, Bucket& bucket) {
   if (directory.inode.GetHistory().excludes_entries) return;
-  PreserveBlock(bucket.history, directory.number, UINT64_MAX,
+  PreserveBlock(bucket.history, directory.number, 0, UINT64_MAX,
                 [&bucket] { return bucket.entries.empty() ? Buffer() : EncodeTagged(bucket); });
 }
 

@@ -78,8 +78,8 @@ class Change {
   };
 
   // `encode_block()` returns the block before this change, or no bytes if it was empty.
-  void PreserveBlock(BlockHistory& history, InodeNumber owner, uint64_t max_generation,
-                     auto encode_block);
+  void PreserveBlock(BlockHistory& history, InodeNumber owner, uint64_t min_generation,
+                     uint64_t max_generation, auto encode_block);
   void CheckLockCoverage() const;
   void EncodeInode(CachedInode& cached);
 

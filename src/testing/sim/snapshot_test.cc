@@ -169,6 +169,63 @@ TEST(SnapshotTest, ExcludedDirectoryHoldsNoSpace) {
   EXPECT_EQ(farm.CountDataBlocks(), 1);  // The pre-image of "/cache".
 }
 
+TEST(SnapshotTest, FileThatEntersAnExcludedDirectoryIsHeldOnlyByEarlierSnapshots) {
+  SnapshotFarm farm;
+  farm.Call(1, &PathClient::MakeDirectory, "/cache");
+  ASSERT_TRUE(farm.Exclude("/cache"));
+  const std::vector<uint64_t> offsets{0, fs::kPageSpan, 2 * fs::kPageSpan};
+  for (const uint64_t offset : offsets) farm.WriteAt(1, "/file", offset, MakeData(offset));
+  const fs::SnapshotId earlier = farm.Create();
+  farm.Call(1, &PathClient::Rename, "/file", "/cache/file", fs::RenameMode::kReplace);
+  const fs::SnapshotId later = farm.Create();
+  for (const uint64_t offset : {offsets[0], offsets[1]})
+    farm.WriteAt(2, "/cache/file", offset, MakeData(1));
+  farm.Call(2, &PathClient::Unlink, "/cache/file");
+  farm.RunFor(20s);
+  for (const uint64_t offset : offsets) {
+    EXPECT_TRUE(farm.Read(earlier, "/file", offset).starts_with(MakeData(offset))) << offset;
+  }
+  EXPECT_THAT(farm.Compare(earlier, later), ElementsAre("M ./", "M cache/", "D file"));
+  farm.ExpectClean();
+  farm.Delete(earlier);
+  EXPECT_EQ(farm.CountDataBlocks(), 1);  // The pre-image of "/cache".
+}
+
+TEST(SnapshotTest, FileThatLeavesAnExcludedDirectoryIsNotHeldByEarlierSnapshots) {
+  SnapshotFarm farm;
+  farm.Call(1, &PathClient::MakeDirectory, "/cache");
+  ASSERT_TRUE(farm.Exclude("/cache"));
+  farm.WriteAt(1, "/cache/file", fs::kPageSpan, MakeData(1));
+  farm.Create();
+  farm.Call(1, &PathClient::Rename, "/cache/file", "/file", fs::RenameMode::kReplace);
+  farm.WriteAt(2, "/file", fs::kPageSpan, MakeData(2));
+  farm.Call(1, &PathClient::Unlink, "/file");
+  EXPECT_EQ(farm.CountDataBlocks(), 2);  // The pre-images of both directories.
+}
+
+TEST(SnapshotTest, EveryNodeListsOneAsReadyOnceItsCreationHasReturned) {
+  SnapshotFarm farm({.node_count = 5});
+  for (size_t round = 0; round < 20; ++round) {
+    const size_t reader = 1 + (round % 4);
+    const fs::SnapshotId id = farm.Create();
+    const fs::SnapshotList list = farm.TryRequest(fs::ListSnapshotsRequest{}, reader).value();
+    ASSERT_EQ(list.table.FindById(id)->phase, SnapshotPhase::kReady) << round;
+  }
+}
+
+TEST(SnapshotTest, ScheduleKeepsItsShareOfTheTable) {
+  SnapshotFarm farm({.node_count = 3});
+  const auto change = [&](cluster::SnapshotChange request) {
+    return farm.WaitForCall(farm.StartChange(1, std::move(request))).has_value();
+  };
+  for (size_t i = 0; i < 31; ++i) farm.Create();
+  EXPECT_FALSE(change(cluster::SnapshotSchedule{200, 24}));
+  EXPECT_TRUE(change(cluster::SnapshotSchedule{224, 0}));
+  EXPECT_FALSE(change(cluster::CreateSnapshot{1000, "last"}));
+  farm.Delete(1);
+  EXPECT_TRUE(change(cluster::CreateSnapshot{1000, "last"}));
+}
+
 TEST(SnapshotTest, BadRequestsFail) {
   SnapshotFarm farm;
   farm.Create();

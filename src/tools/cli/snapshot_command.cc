@@ -140,6 +140,15 @@ Task<Result<>> SetSchedule(const fs::SnapshotClient& client, const SnapshotArgum
   co_return {};
 }
 
+// Returns "." if the root has no subdirectory. It then has all links of its files.
+Task<Result<std::string>> FindSubdirectoryOfRoot(const fs::SnapshotClient& client,
+                                                 fs::SnapshotId id) {
+  const std::vector<fs::StoredEntry> entries =
+      CO_TRY(co_await client.ListDirectory(id, fs::kRootInode));
+  const auto directory = std::ranges::find(entries, S_IFDIR, &fs::StoredEntry::type);
+  co_return directory == entries.end() ? "." : directory->name;
+}
+
 Task<Result<>> PrintDifferences(const fs::SnapshotClient& client,
                                 const SnapshotArguments& arguments) {
   const fs::SnapshotList list = CO_TRY(co_await client.Call(fs::ListSnapshotsRequest{}));
@@ -166,6 +175,13 @@ Task<Result<>> PrintDifferences(const fs::SnapshotClient& client,
     // ';' for a comment.
     if (path.ends_with('/')) path.pop_back();
     names.insert(path.starts_with('#') || path.starts_with(';') ? "./" + path : path);
+  }
+  // rsync would also copy all entries of ".". It sets the root's attributes for any "./NAME".
+  if (names.erase(".") > 0) {
+    std::string name = names.empty()
+                           ? CO_TRY(co_await FindSubdirectoryOfRoot(client, new_record.id))
+                           : names.extract(names.begin()).value();
+    print_line("", name.starts_with("./") || name == "." ? name : "./" + name);
   }
   for (const std::string& name : names) print_line("", name);
   co_return {};

@@ -30,6 +30,30 @@ Result<> ValidateName(const CreateSnapshot& change) {
   return {};
 }
 
+// Fails unless `schedule` fits beside `added_count` more snapshots than those that it never
+// deletes.
+Result<> CheckScheduleFits(const SnapshotTable& table, SnapshotSchedule schedule,
+                           size_t added_count) {
+  // A new snapshot precedes the deletion of the oldest.
+  const auto count_records = [](uint32_t kept_count) {
+    return kept_count == 0 ? 0 : size_t{kept_count} + 1;
+  };
+  const size_t reserved_count =
+      count_records(schedule.hourly_count) + count_records(schedule.daily_count);
+  const size_t other_count =
+      std::ranges::count_if(table.records, [&](const SnapshotRecord& record) {
+        const bool is_rotated =
+            (record.origin == SnapshotOrigin::kHourly && schedule.hourly_count > 0) ||
+            (record.origin == SnapshotOrigin::kDaily && schedule.daily_count > 0);
+        return !is_rotated && record.phase < SnapshotPhase::kDeleting;
+      });
+  if (other_count + added_count + reserved_count <= kMaxSnapshotCount) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "a cluster holds {} snapshots, the schedule needs {}, and {} others exist; "
+                   "delete some, or schedule fewer",
+                   kMaxSnapshotCount, reserved_count, other_count);
+}
+
 struct SnapshotEditor {
   Result<> operator()(const CreateSnapshot& change) const {
     if (table.FindById(change.id) != nullptr) return {};
@@ -43,6 +67,7 @@ struct SnapshotEditor {
       return MakeError(ErrorCode::kConflict, "the cluster has {} snapshots, which is the maximum",
                        kMaxSnapshotCount);
     }
+    if (change.origin == SnapshotOrigin::kManual) TRY(CheckScheduleFits(table, table.schedule, 1));
     table.records.push_back({change.id, change.name, change.origin, change.time_seconds});
     if (change.origin == SnapshotOrigin::kHourly) table.last_hourly_seconds = change.time_seconds;
     if (change.origin == SnapshotOrigin::kDaily) table.last_daily_seconds = change.time_seconds;
@@ -94,6 +119,7 @@ struct SnapshotEditor {
                        "a schedule keeps at most {} snapshots: hourly_count={} daily_count={}",
                        kMaxScheduledCount, schedule.hourly_count, schedule.daily_count);
     }
+    TRY(CheckScheduleFits(table, schedule, 0));
     table.schedule = schedule;
     return {};
   }

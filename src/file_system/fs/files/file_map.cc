@@ -140,15 +140,13 @@ MapPage& FileMap::GetPage(uint32_t index) const {
 
 bool FileMap::HasPreservedBlocks(uint64_t begin, uint64_t end) const {
   const cluster::SnapshotTable& table = session_.membership.GetMap().snapshots;
-  const BlockHistory& file_history = file_.inode.GetHistory();
-  if (file_history.is_excluded) return false;
-  const uint64_t generation =
-      file_.inode.status.link_count == 0 ? file_history.generation : table.generation;
+  const GenerationRange visible = GetVisibleGenerations(file_.inode);
+  const uint64_t generation = std::min(table.generation, visible.end);
   return std::ranges::any_of(GetExtents(begin, end), [&](const Extent& extent) {
     const BlockHistory& history = GetPage(extent.offset / kPageSpan).history;
     // The first case is a page whose next change stores a pre-image.
     return (history.generation < generation &&
-            table.HasSnapshotIn(history.generation, generation - 1)) ||
+            table.HasSnapshotIn(std::max(visible.first, history.generation), generation - 1)) ||
            (!history.pre_images.empty() &&
             !std::ranges::binary_search(history.unshared_blocks, extent.block));
   });

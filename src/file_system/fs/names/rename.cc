@@ -96,6 +96,7 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
   if (request.mode == RenameMode::kExchange) {
     names.SetEntry(change, kSource, target->number, target->inode.status.mode & S_IFMT);
     UpdateExclusion(*target, source_parent);
+    ExcludeMovedFile(session.membership.GetMap(), change, *target, source_parent);
     TagMovedLink(session, target->inode, target_parent, source_parent);
     MoveInode(session, change, *target, request.source_parent, request.source_name);
   } else {
@@ -106,6 +107,7 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
   }
   names.SetEntry(change, kTarget, source.number, source.inode.status.mode & S_IFMT);
   UpdateExclusion(source, target_parent);
+  ExcludeMovedFile(session.membership.GetMap(), change, source, target_parent);
   TagMovedLink(session, source.inode, source_parent, target_parent);
   MoveInode(session, change, source, request.target_parent, request.target_name);
   return change.Commit();

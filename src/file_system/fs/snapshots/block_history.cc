@@ -11,6 +11,13 @@ Result<> CheckPreImageSpace(Session& session, const BlockHistory& history) {
   return {};
 }
 
+GenerationRange GetVisibleGenerations(const Inode& file) {
+  const BlockHistory& history = file.GetHistory();
+  return {
+      history.pre_images.empty() ? history.generation : history.pre_images.front().first_generation,
+      history.is_excluded || file.status.link_count == 0 ? history.generation : UINT64_MAX};
+}
+
 std::optional<BlockReferences> DecodeReferences(const Buffer& data) {
   const auto from_page = [](const MapPage& page) {
     return BlockReferences{page.history, GetBlockSizes(page.extents)};

@@ -11,6 +11,13 @@ namespace wutong::fs {
 // disks. Such a removal would free nothing, and would take the space of log records.
 Result<> CheckPreImageSpace(Session& session, const BlockHistory& history);
 
+struct GenerationRange {
+  uint64_t first = 0;
+  uint64_t end = 0;
+};
+// No snapshot of another generation has `file`, or needs its map pages.
+GenerationRange GetVisibleGenerations(const Inode& file);
+
 // The history of an inode, bucket or map page, and the data blocks that it refers to.
 struct BlockReferences {
   BlockHistory history;

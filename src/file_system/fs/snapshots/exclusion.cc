@@ -31,4 +31,16 @@ void UpdateExclusion(CachedInode& child, const Inode& parent) {
   child.image = {};  // No snapshot has the earlier state.
 }
 
+void ExcludeMovedFile(const cluster::ClusterMap& map, Change& change, CachedInode& child,
+                      const Inode& parent) {
+  // A node of an earlier level preserves no map page of an excluded file.
+  constexpr uint32_t kMinFeatureLevel = 4;
+  if (map.feature_level < kMinFeatureLevel || !parent.GetHistory().excludes_entries ||
+      child.inode.IsDirectory() || child.inode.status.link_count != 1) {
+    return;
+  }
+  change.PreserveInode(child);
+  child.inode.GetHistory().is_excluded = true;
+}
+
 }  // namespace wutong::fs

@@ -1,7 +1,7 @@
 // Directories whose contents no snapshot keeps. See docs/snapshots.md#excluded-directories.
 #pragma once
 
-#include "fs/session.h"
+#include "fs/change.h"
 
 namespace wutong::fs {
 
@@ -14,5 +14,8 @@ Result<> ExcludeEntries(const cluster::ClusterMap& map, Inode& directory);
 Result<> CheckExclusionBoundary(const Inode& moved, const Inode& parent);
 // Call before logging `child`, which has got a name in `parent`.
 void UpdateExclusion(CachedInode& child, const Inode& parent);
+// Call before `change` renames `child` into `parent`. Excludes a file that has no other link.
+void ExcludeMovedFile(const cluster::ClusterMap& map, Change& change, CachedInode& child,
+                      const Inode& parent);
 
 }  // namespace wutong::fs

@@ -18,6 +18,11 @@ Task<> StartDriver(Session& session) {
 
 Task<Result<SnapshotList>> HandleRequest(Session& session, ListSnapshotsRequest /*request*/) {
   const cluster::ClusterMap& map = session.membership.GetMap();
+  // Its creator may know already that it is ready. This change has no effect, but fetches the map.
+  if (const auto* record = map.snapshots.FindInPhase(SnapshotPhase::kSettling)) {
+    CO_TRY(co_await RequestSnapshotChange(
+        session, cluster::EndSnapshotPhase{record->id, SnapshotPhase::kReady}));
+  }
   const DeletionRecord* deletions = nullptr;
   if (!map.snapshots.records.empty()) deletions = CO_TRY(co_await LoadDeletionRecord(session));
   co_await session.membership.WaitForLease();
