@@ -3,12 +3,15 @@
 import contextlib
 import errno
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from local_cluster import wait_until
 from posix_support import get_errno, requires_root
+from remote_interpreter import RemoteInterpreter
 
 pytestmark = requires_root
 
@@ -235,6 +238,57 @@ def test_lost_lock_of_nfs_client_fails_only_its_file(create_cluster, local_direc
             save_script(gateway, get_nfs_url(4, "/new"))
             assert int(holder.communicate(b"\n", timeout=60)[0]) < 0
     assert ((peer / "new").read_text(), (peer / "locked").read_text()) == ("#!/bin/sh\n", "")
+
+
+def test_name_that_gateway_has_listed_stays_until_it_closes_the_directory(cluster):
+    local, peer = (mount / "shot" for mount in cluster.mounts[:2])
+    peer.mkdir()
+    for name in ("removed", "renamed", "kept"):
+        (peer / name).write_bytes(b"frame")
+    with RemoteInterpreter("/dev/null") as server:
+        evaluate = server.evaluate_expression
+        assert evaluate("__import__('pathlib').Path('/proc/self/comm').write_text('ganesha.nfsd')"
+                        f" and os.chdir('{local}')") == "None"
+        assert evaluate("bool(next(listing := os.scandir()))") == "True"
+        (peer / "removed").unlink()
+        (peer / "renamed").rename(peer / "published")
+        for name in ("removed", "renamed"):
+            assert evaluate(f"os.stat('{name}').st_size") == "0"
+            assert evaluate(f"open('{name}')") == "ESTALE"
+            assert not (local / name).exists()
+        assert evaluate("os.stat('unlisted')") == "ENOENT"
+        assert evaluate("os.stat('kept').st_size") == "5"
+        (local / "removed").write_bytes(b"new")
+        assert evaluate("open('removed').read()") == "'new'"
+        assert evaluate("listing.close()") == "None"
+        wait_until(lambda: evaluate("os.stat('renamed')") == "ENOENT")
+
+
+def test_nfs_listing_is_complete_while_peer_publishes(cluster, gateway):
+    version = 3  # With NFS 4, libnfs accepts no error for a single entry, unlike Linux's client.
+    shot = cluster.mounts[1] / "shot"
+    shot.mkdir()
+    expected_names = {f"done.{index}" for index in range(300)}
+    for name in expected_names:
+        (shot / name).touch()
+    start_ganesha(gateway, version)
+    is_finished = threading.Event()
+
+    def publish_frames(name):
+        while not is_finished.is_set():
+            (shot / f"{name}.tmp").write_bytes(b"frame")
+            is_finished.wait(0.01)
+            (shot / f"{name}.tmp").rename(shot / name)
+
+    with ThreadPoolExecutor(4) as executor:
+        writers = [executor.submit(publish_frames, f"new.{index}") for index in range(4)]
+        try:
+            listings = [gateway.run_command("nfs-ls", get_nfs_url(version, "/shot")).stdout
+                        for _ in range(10)]
+        finally:
+            is_finished.set()
+    assert [writer.exception() for writer in writers] == [None] * 4
+    assert [len(expected_names - set(listing.split())) for listing in listings] == [0] * 10
 
 
 def test_smb_client_sees_changes_of_peer_and_gets_no_oplock(cluster, gateway):
