@@ -15,7 +15,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import LAST_RELEASE, WUTONG, is_process_running, run_wutong, wait_until
+from local_cluster import (LAST_RELEASE, WUTONG, is_process_running, is_waiting_for_reply,
+                           poll_until, run_wutong, wait_until)
 from posix_support import get_errno, requires_release, run_command, select_size
 from remote_interpreter import RemoteInterpreter
 
@@ -220,7 +221,7 @@ def test_stop_during_restart_releases_locks(create_cluster, local_directory):
         assert waiter.read_result(timeout=20) == "None"  # The reservation would last for 30 s.
 
 
-@pytest.mark.parametrize("event", ["restart"])
+@pytest.mark.parametrize("event", ["restart", "crash", "crash without map"])
 def test_mount_ends_if_cluster_was_restored_meanwhile(create_cluster, local_directory, event):
     cluster = create_cluster(4, settings={"crash_timeout_seconds": 600, "3:has_disk": False,
                                           "stop_timeout_seconds": 1})
@@ -249,6 +250,34 @@ def test_mount_ends_if_cluster_was_restored_meanwhile(create_cluster, local_dire
     assert os.listdir(cluster.mounts[3]) == []
 
 
+@pytest.mark.parametrize("sync_mode", ["r+b", "rb"])
+def test_mapping_survives_crash_while_worker_waits_for_another_file(cluster, sync_mode):
+    peer, _, mount = cluster.mounts
+    for name in ("texture", "cache", "lock"):
+        (peer / name).write_bytes(b"old")
+    with (RemoteInterpreter(mount / "texture", "rb") as reader,
+          RemoteInterpreter(mount / "cache") as writer,
+          RemoteInterpreter(mount / "cache", sync_mode) as syncer,
+          RemoteInterpreter(mount / "lock", "rb") as holder):
+        evaluate_steps(reader, "mapping := mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)")
+        evaluate_steps(holder, "fcntl.flock(file, fcntl.LOCK_EX)")
+        evaluate_steps(writer, "mapping := mmap.mmap(file.fileno(), 0)", "mapping[:]")
+        with (peer / "texture").open("r+b") as file:
+            file.write(b"new")
+        evaluate_steps(writer, "file.write(b'new')")
+        with cluster.keep_nodes_paused(0, 1):
+            request_count = cluster.get_metrics(2)["fuse_read_requests_total"]
+            reader.send_expression("mapping[:]")
+            wait_until(lambda: cluster.get_metrics(2)["fuse_read_requests_total"] > request_count)
+            for caller, call in ((syncer, "os.fsync(file)"),
+                                 (holder, "fcntl.flock(file, fcntl.LOCK_UN)")):
+                caller.send_expression(call)
+                poll_until(lambda: is_waiting_for_reply(caller.process.pid), timeout=1)
+            cluster.kill_nodes(2)
+        cluster.start_node(2)
+        assert reader.read_result() == "b'new'"
+
+
 def publish_until_failure(directory, prefix):
     """Returns the names of the files whose close has succeeded."""
     names = []
@@ -275,3 +304,18 @@ def test_stop_lists_no_closed_file_as_interrupted(create_cluster):
         cluster.start()
     failures = json.loads(run_wutong("interrupted", peer, "--json").stdout)
     assert not {file["path"] for failure in failures for file in failure["files"]} & closed_paths
+
+
+@pytest.mark.skipif(os.environ.get("WUTONG_FULL_SIZE") != "1", reason="maps 64 GiB")
+def test_mount_survives_crash_with_slow_page_drop(create_cluster):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 1})
+    peer, _, local = (mount / "texture" for mount in cluster.mounts)
+    peer.write_bytes(b"texture")
+    os.truncate(peer, 256 << 20)
+    with RemoteInterpreter(local, "rb") as reader:
+        evaluate_steps(reader, "mappings := []", *256 * [
+            "mappings.append(mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, "
+            "mmap.PROT_READ))"])
+        cluster.kill_nodes(2)
+        cluster.start_node(2)
+        assert reader.evaluate_expression("file.read(7)") == "b'texture'"

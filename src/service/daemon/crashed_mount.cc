@@ -11,8 +11,8 @@ namespace {
 using real_runtime::OwnedDescriptor;
 
 constexpr char kKeeperSocketFile[] = "keeper.sock";
-// The watchdog first waits for the node's exit, and drops the kernel's caches.
-constexpr timeval kReplyTimeout{.tv_sec = 30};
+// The watchdog first waits for the node's exit, and drops the kernel's caches for up to 60 s more.
+constexpr timeval kReplyTimeout{.tv_sec = 90};
 
 bool SendCommand(const OwnedDescriptor& keeper, fuse::KeeperCommand command) {
   return send(keeper.Get(), &command, sizeof(command), MSG_NOSIGNAL) == sizeof(command);

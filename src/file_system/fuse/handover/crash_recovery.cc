@@ -156,7 +156,7 @@ void RequestDispatcher::RecoverState(const SavedHandlers& saved,
     record.EndPageDrop(/*includes_all_pages=*/true);
     record.TakeUnknownReaders();
     record.RecordReader(file.opener_id);
-    if (has_failed) record.ForbidTimeouts();
+    if (has_failed || file.needs_flush) record.ForbidTimeouts();
     if (has_failed && file.is_readable && file.is_writable) failed_mapper_inodes.insert(file.inode);
     inodes.insert(file.inode);
   }

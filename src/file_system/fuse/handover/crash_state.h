@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "fs/restart/history_position.h"
 #include "fuse/handover/shared_table.h"
 #include "fuse/policy/kernel_types.h"
 
@@ -87,6 +88,14 @@ struct HolderRecord {
   uint64_t owner = 0;  // FileLock::owner.
 };
 
+// A worker thread that may wait for the locked pages of a file. The thread itself writes this.
+struct PageWaitRecord {
+  static constexpr size_t kCapacity = 1024;
+
+  std::atomic<ThreadId> thread_id;  // ThreadId::kInvisible in a free slot.
+  std::atomic<FuseNodeId> node;
+};
+
 struct CrashMemory {
   bool IsUsable() const {
     return is_complete && !requests.has_overflowed && !handles.has_overflowed &&
@@ -97,13 +106,15 @@ struct CrashMemory {
   // end with this one.
   std::atomic<bool> is_complete;
   fs::HandleId last_handle;
-  Incarnation incarnation;  // As of the latest open or change of a file.
+  fs::HistoryPosition position;  // As in SavedMount.
+  Incarnation incarnation;       // As of the latest open or change of a file.
   SharedSlots<RequestRecord> requests;
   SharedSlots<HandleRecord> handles;
   SharedSlots<FlushedFileRecord> flushed_files;  // A missing record only fails the file's writers.
   SharedSlots<NodeRecord> nodes;
   SharedSlots<SharedMemoryRecord> shared_memory_files;
   SharedSlots<HolderRecord> holders;
+  std::array<PageWaitRecord, PageWaitRecord::kCapacity> page_waits;
 };
 
 // The writer of a CrashMemory. By default it has none, and stores nothing.

@@ -72,6 +72,38 @@ void LookUpDirectory(const std::filesystem::path& mount_point, const std::string
   statx(directory.Get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MODE, &status);
 }
 
+// Tells MountKeeper which page fills can block the calling thread.
+class ScopedPageWait {
+ public:
+  ScopedPageWait(CrashMemory* memory, FuseNodeId node) {
+    if (memory == nullptr) return;
+    const ThreadId thread_id{static_cast<uint32_t>(gettid())};
+    for (PageWaitRecord& record : memory->page_waits) {
+      ThreadId free_id = ThreadId::kInvisible;
+      if (!record.thread_id.compare_exchange_strong(free_id, thread_id)) continue;
+      record.node = node;
+      record_ = &record;
+      return;
+    }
+  }
+  ScopedPageWait(const ScopedPageWait&) = delete;
+  ~ScopedPageWait() {
+    if (record_ != nullptr) record_->thread_id = ThreadId::kInvisible;
+  }
+
+ private:
+  PageWaitRecord* record_ = nullptr;
+};
+
+// Returns work for a worker that calls `function`, which may wait for the pages of `node`.
+template <typename Function>
+auto MakePageWork(Connection& connection, FuseNodeId node, Function function) {
+  return [memory = connection.GetState().crash_state.memory, node, function] {
+    const ScopedPageWait wait(memory.get(), node);
+    return function();
+  };
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Connection& connection,
@@ -168,9 +200,10 @@ Task<> LinuxKernel::ReleaseLargeFile(uint64_t unique) {
 }
 
 Task<> LinuxKernel::DropPages(FuseNodeId node, uint64_t offset, uint64_t size) {
-  return workers_.RunWork(kInodes, [=, fd = cloned_fd_.Get()] {
+  const auto drop_pages = [=, fd = cloned_fd_.Get()] {
     InvalidateInode(fd, node, static_cast<int64_t>(offset), static_cast<int64_t>(size));
-  });
+  };
+  return workers_.RunWork(kInodes, MakePageWork(connection_, node, drop_pages));
 }
 
 // The only errors mean that the directory, the entry or the connection no longer exists.
@@ -194,11 +227,13 @@ Result<real_runtime::OwnedDescriptor> LinuxKernel::OpenNode(FuseNodeId node) con
 
 Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(RefreshTarget target) {
   using Copy = Result<std::optional<fs::InodeStatus>>;
-  const Copy copy = co_await workers_.RunFunction(kInodes, Copy(), [=, this]() -> Copy {
+  const auto refresh_copy = [=, this]() -> Copy {
     const Result<real_runtime::OwnedDescriptor> file = OpenNode(target.node);
     if (file) return RefreshCopy(file->Get());
     return std::unexpected(file.error());
-  });
+  };
+  const Copy copy = co_await workers_.RunFunction(
+      kInodes, Copy(), MakePageWork(connection_, target.node, refresh_copy));
   if (!copy && cloned_fd_ && !std::exchange(has_reported_refresh_failure_, true)) {
     Log(LogLevel::kWarning,
         "cannot refresh the kernel's attributes in {:?}, so a call can use the mode or size from "
@@ -209,11 +244,12 @@ Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(RefreshTarge
 }
 
 Task<> LinuxKernel::RefreshSize(RefreshTarget target) {
-  return workers_.RunWork(kSizes, [=, this] {
+  const auto refresh_size = [=, this] {
     if (const auto file = OpenNode(target.node)) {
       ReadCopy(file->Get(), AT_STATX_FORCE_SYNC);
     }
-  });
+  };
+  return workers_.RunWork(kSizes, MakePageWork(connection_, target.node, refresh_size));
 }
 
 Task<std::optional<uint64_t>> LinuxKernel::ReadCachedSize(RefreshTarget target) {

@@ -374,6 +374,7 @@ class FuseMount final : public Mount {
     while (true) {
       const TimePoint deadline = file_system_.GetLeaseDeadline();
       parts_.kernel->GetWatchdog().SetLeaseDeadline(deadline);
+      if (const auto& memory = GetCrashState().memory) memory->position = parts_.get_position();
       const TimePoint next_time = loop_.GetTime() + kLeaseUpdateInterval;
       if (deadline > next_time) co_await Sleep(kLeaseUpdateInterval);
       while (file_system_.GetLeaseDeadline() == deadline && loop_.GetTime() < next_time) {

@@ -9,6 +9,7 @@
 #include "fuse/handover/request_drain.h"
 #include "fuse_linux/connection/keeper_protocol.h"
 #include "fuse_linux/connection/page_dropper.h"
+#include "fuse_linux/connection/worker_pool.h"
 #include "fuse_linux/procfs/proc_parsers.h"
 #include "fuse_linux/procfs/proc_reader.h"
 #include "fuse_linux/procfs/process_files.h"
@@ -21,6 +22,11 @@ using Clock = std::chrono::steady_clock;
 // From the connection of a starting node until it takes the mount.
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kBlockedThreadInterval = 10ms;
+// The steps of MountKeeper::UnblockWorkers start after these numbers of that interval.
+constexpr int kAwaitedFillCheckCount = 2;
+constexpr int kOtherRequestCheckCount = 4;
+constexpr int kWrittenFillCheckCount = 20;
+constexpr int kAnyFillCheckCount = 200;  // Well after kMountScanTimeout.
 // A scan of /proc can wait for a process that waits for the mount.
 constexpr Duration kMountScanTimeout = 1s;
 // The request itself may cause the crashes.
@@ -85,7 +91,9 @@ MountKeeper::MountKeeper(const CrashMemory& memory, CrashSettings settings, pid_
       deadline_(Clock::now() + std::chrono::milliseconds(settings_.timeout_ms)),
       device_(descriptors.node_device) {
   for (const HandleRecord& handle : memory.handles.ListRecords()) {
-    if (handle.needs_flush) writer_handles_.insert(handle.key);
+    if (!handle.needs_flush) continue;
+    writer_handles_.insert(handle.key);
+    written_nodes_.insert(FuseNodeId{handle.inode});
   }
   std::vector<RequestRecord> records = memory.requests.ListRecords();
   std::ranges::sort(records, {}, &RequestRecord::key);
@@ -138,6 +146,11 @@ int MountKeeper::ChooseErrno(const DeviceMessage& message) const {
   if (!NeedsReply(header.opcode) || IsRelease(header.opcode)) return 0;
   if (header.nodeid >= kFirstSentinelNode) return EIO;  // A later syncfs(2) reports it.
   if (header.opcode == FUSE_WRITE) return ENOTCONN;
+  // It would fail later, and its caller holds the inode's lock, for which a worker may wait.
+  if (header.opcode == FUSE_FSYNC &&
+      IsFailedWriter(message.GetArguments().ReadStruct<fuse_fsync_in>().fh, header.nodeid)) {
+    return ENOTCONN;
+  }
   if (!has_node_exited_ && tgkill(node_pid_, static_cast<pid_t>(header.pid), 0) == 0) {
     return ENOTCONN;
   }
@@ -180,50 +193,77 @@ bool MountKeeper::HasNodeExited() const {
   return poll(&node_exit, 1, /*timeout=*/0) > 0;
 }
 
-// A worker can wait uninterruptibly for a page or a directory that a caller has locked.
-bool MountKeeper::HasBlockedThread() const {
-  return std::ranges::any_of(ListThreads(ThreadId(node_pid_)), [](ThreadId id) {
-    if (ThreadStatus(ReadThreadFile(id, "status")).GetState() != 'D') return false;
+// A worker can wait uninterruptibly for a page or a directory that a caller has locked. The other
+// threads wait only for disks.
+std::set<ThreadId> MountKeeper::ListBlockedWorkers() const {
+  std::set<ThreadId> worker_ids;
+  for (const ThreadId id : ListThreads(ThreadId(node_pid_))) {
+    if (ThreadStatus(ReadThreadFile(id, "status")).GetState() != 'D') continue;
+    if (!ReadThreadFile(id, "comm").starts_with(WorkerPool::kThreadName)) continue;
     const std::optional<ThreadStat> stat = ParseThreadStat(ReadThreadFile(id, "stat"));
-    return stat && !stat->is_exiting;
+    if (stat && !stat->is_exiting) worker_ids.insert(id);
+  }
+  return worker_ids;
+}
+
+// A failed request only fails its call. But if the kernel's retry of a page fill fails too, a
+// mapping gets SIGBUS and a read is short.
+void MountKeeper::UnblockWorkers(const std::set<ThreadId>& worker_ids, int check_count) {
+  if (check_count < kAwaitedFillCheckCount) return;
+  std::set<FuseNodeId> awaited_nodes;
+  for (const PageWaitRecord& record : memory_.page_waits) {
+    if (worker_ids.contains(record.thread_id)) awaited_nodes.insert(record.node);
+  }
+  if (!mount_names_.valid()) {
+    mount_names_ =
+        std::async(std::launch::async, ListMountPathNames, settings_.crashed.mount.device_number);
+    mount_scan_deadline_ = Clock::now() + kMountScanTimeout;
+  }
+  const bool may_fail_others = mount_names_.wait_for(0s) == std::future_status::ready ||
+                               Clock::now() >= mount_scan_deadline_;
+  if (check_count >= kOtherRequestCheckCount && may_fail_others) FailOtherRequests();
+  // A worker can also wait for a lock whose holder waits for a page, as a truncation does.
+  FailPageFills([&](FuseNodeId node) {
+    return awaited_nodes.contains(node) ||
+           (check_count >= kWrittenFillCheckCount && written_nodes_.contains(node)) ||
+           check_count >= kAnyFillCheckCount;
   });
 }
 
-bool MountKeeper::WaitForNodeExit() {
-  const auto fail_request = [this](const HeldRequest& request) {
+// The kernel repeats a read-ahead that has failed, and most programs repeat a read after EINTR.
+void MountKeeper::FailPageFills(const std::function<bool(FuseNodeId)>& is_selected) {
+  std::erase_if(requests_, [&](const HeldRequest& request) {
+    const DeviceMessage& message = request.message;
+    if (message.header.opcode != FUSE_READ || !is_selected(FuseNodeId{message.header.nodeid})) {
+      return false;
+    }
+    AnswerRequest(message, EINTR);
+    return true;
+  });
+}
+
+void MountKeeper::FailOtherRequests() {
+  std::erase_if(requests_, [this](const HeldRequest& request) {
     const uint32_t opcode = request.message.header.opcode;
-    if (!NeedsReply(opcode) || IsRelease(opcode)) return false;
+    if (!NeedsReply(opcode) || IsRelease(opcode) || opcode == FUSE_READ) return false;
     if (opcode != FUSE_LOOKUP || mount_names_.wait_for(0s) != std::future_status::ready) {
       AnswerRequest(request.message, ECONNABORTED);
     } else {
       device_.FailRequest(request.message, mount_names_.get());
     }
     return true;
-  };
-  // The kernel repeats a read-ahead that has failed, and most programs repeat a read after EINTR.
-  const auto fail_page_fill = [this](const HeldRequest& request) {
-    if (!FindLockedPages(request.message)) return false;
-    AnswerRequest(request.message, EINTR);
-    return true;
-  };
+  });
+}
+
+bool MountKeeper::WaitForNodeExit() {
   TimePoint check_time = Clock::now() + kBlockedThreadInterval;
-  TimePoint scan_deadline;
   for (int blocked_count = 0; !HasNodeExited(); ReadRequests()) {
     if (Clock::now() >= deadline_) return false;
     if (Clock::now() < check_time) continue;
     check_time = Clock::now() + kBlockedThreadInterval;
-    blocked_count = HasBlockedThread() ? blocked_count + 1 : 0;
-    if (blocked_count < 2) continue;
-    std::erase_if(requests_, fail_page_fill);
-    if (!mount_names_.valid()) {
-      mount_names_ =
-          std::async(std::launch::async, ListMountPathNames, settings_.crashed.mount.device_number);
-      scan_deadline = Clock::now() + kMountScanTimeout;
-    }
-    if (blocked_count > 3 &&
-        (mount_names_.wait_for(0s) == std::future_status::ready || Clock::now() >= scan_deadline)) {
-      std::erase_if(requests_, fail_request);
-    }
+    const std::set<ThreadId> worker_ids = ListBlockedWorkers();
+    blocked_count = worker_ids.empty() ? 0 : blocked_count + 1;
+    UnblockWorkers(worker_ids, blocked_count);
   }
   has_node_exited_ = true;
   // Another thread of the node may have been writing a reply.
@@ -238,6 +278,12 @@ bool MountKeeper::WaitForNodeExit() {
     AddRequest({*std::move(message)});
   }
   return true;
+}
+
+// The node has started in time, and the end of the mount would need the same drop.
+bool MountKeeper::MayExtendDrop() const {
+  pollfd listener{.fd = descriptors_.listener, .events = POLLIN};
+  return Clock::now() < deadline_ + kStartTimeout && poll(&listener, 1, /*timeout=*/0) > 0;
 }
 
 bool MountKeeper::DropPages(std::vector<FuseNodeId> nodes) {
@@ -257,7 +303,7 @@ bool MountKeeper::DropPages(std::vector<FuseNodeId> nodes) {
     drops_.push_back(RunInDropThread(fd, std::bind_front(&PageDrop::Run, drop, fd)));
     for (const size_t fill_count = page_fill_count_;
          fill_count == page_fill_count_ && drop->done_count < drop->ranges.size();) {
-      if (Clock::now() >= deadline_) return false;
+      if (Clock::now() >= deadline_ && !MayExtendDrop()) return false;
       ReadRequests();
     }
     drop->is_replaced = true;
@@ -299,6 +345,7 @@ CrashedMount MountKeeper::MakeCrashedMount() const {
   CrashedMount crashed = settings_.crashed;
   crashed.mount.device_fd = descriptors_.node_device;
   crashed.mount.watchdog = descriptors_.watchdog;
+  crashed.mount.position = memory_.position;
   crashed.mount.handlers = RecoverHandlers(memory_, unanswered_uniques_);
   crashed.files = RecoverFiles(memory_, unanswered_uniques_, lost_inodes_);
   for (const auto& [message, crash_count] : requests_) {

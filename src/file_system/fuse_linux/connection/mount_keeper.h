@@ -52,7 +52,13 @@ class MountKeeper {
   void AnswerRequest(const DeviceMessage& message, int posix_errno) const;
   bool IsUnanswered(uint64_t unique) const;
   bool HasNodeExited() const;
-  bool HasBlockedThread() const;
+  std::set<ThreadId> ListBlockedWorkers() const;
+  // Fails the requests that may block `worker_ids`, the least harmful ones first. Some worker has
+  // been blocked at each of the last `check_count` checks.
+  void UnblockWorkers(const std::set<ThreadId>& worker_ids, int check_count);
+  void FailPageFills(const std::function<bool(FuseNodeId)>& is_selected);
+  void FailOtherRequests();
+  bool MayExtendDrop() const;
   // Reads requests meanwhile. Returns false after `deadline`, or once the connection has ended.
   bool WaitForInput(int fd, TimePoint deadline);
   CrashedMount MakeCrashedMount() const;
@@ -66,12 +72,14 @@ class MountKeeper {
   bool has_node_exited_ = false;
   bool are_pages_dropped_ = false;
   std::set<fs::HandleId> writer_handles_;
+  std::set<FuseNodeId> written_nodes_;  // Of those handles.
   const std::set<fs::InodeNumber> resumable_inodes_ = ListResumableFiles(memory_);
   std::set<fs::InodeNumber> lost_inodes_;  // A write to each has been refused or dropped.
   std::set<uint64_t> unanswered_uniques_;  // Of the requests that the node has read.
   std::vector<HeldRequest> requests_;      // In the order of their arrival.
   size_t page_fill_count_ = 0;
   std::shared_future<std::set<std::string>> mount_names_;  // See Device::FailRequest.
+  TimePoint mount_scan_deadline_;
   std::vector<std::future<void>> drops_;  // Their destructors wait for the replies to the fills.
   real_runtime::OwnedDescriptor client_;  // It waits for the end of this process.
 };

@@ -119,7 +119,7 @@ void WorkerPool::RunThread(Queue& queue, std::atomic<pid_t>& thread_id) {
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   real_runtime::InheritNiceValue();
-  pthread_setname_np(pthread_self(), "fuse-notifier");
+  pthread_setname_np(pthread_self(), kThreadName);
   if (shared_kinds_.empty() && &queue != &queues_.at(std::to_underlying(WorkKind::kEvictions))) {
     KeepOnlyDescriptors(device_fd_, completion_fd_.Get());
   }

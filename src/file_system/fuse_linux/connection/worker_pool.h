@@ -29,6 +29,8 @@ class WorkerPool {
     kEvictions
   };
 
+  static constexpr char kThreadName[] = "fuse-notifier";
+
   // Of this process's descriptors, the threads keep only `device_fd` and the standard streams.
   // Those of kEvictions, which wait for no request, keep all.
   explicit WorkerPool(int device_fd, size_t max_threads_per_kind = 8);
