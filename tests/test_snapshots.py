@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import WUTONG, run_wutong, wait_until
+from local_cluster import WUTONG, is_waiting_for_reply, run_wutong, wait_until
 from posix_support import MIB, get_errno, requires_root, run_as_user
 
 pytestmark = requires_root
@@ -149,6 +149,7 @@ def test_bad_requests_name_their_cause(cluster):
                              (("delete", farm, "absent"), "no snapshot named"),
                              (("diff", farm, "first", "absent"), "no snapshot named"),
                              (("schedule", farm, "--hourly", "1000"), "at most"),
+                             (("mount", farm, cluster.directory / "absent"), "No such file"),
                              (("mkdir-excluded", cluster.directory / "cache"), "not on a Wutong")]:
         result = run_wutong("snapshot", *arguments, check=False)
         assert result.returncode == 1 and cause in result.stderr, result.stderr
@@ -213,3 +214,31 @@ def test_incremental_backup_keeps_hard_links_of_changed_root(cluster, snapshot_d
     subprocess.run(["rsync", "-aHAX", f"{snapshot_directory}/old/", backup], check=True, timeout=60)
     update_backup(farm, snapshot_directory, backup)
     assert list_differences(snapshot_directory / "new", backup) == []
+
+
+def test_dead_mount_is_replaced(cluster, snapshot_directory):
+    farm = cluster.mounts[0]
+    run_wutong("snapshot", "create", farm, "first")
+    command = [WUTONG, "snapshot", "mount", "--foreground", farm, snapshot_directory]
+    with subprocess.Popen(command) as server:
+        wait_until((snapshot_directory / "first").exists)
+        server.terminate()
+    wait_until(lambda: get_errno(os.stat, snapshot_directory) == errno.ENOTCONN, 10)
+    run_wutong("snapshot", "mount", farm, snapshot_directory)
+    assert os.listdir(snapshot_directory) == ["first"]
+    subprocess.run(["umount", "--lazy", snapshot_directory], check=True, timeout=60)
+    assert os.listdir(snapshot_directory) == []
+
+
+def test_stalled_reader_can_be_killed(cluster, snapshot_directory):
+    run_wutong("snapshot", "create", cluster.mounts[0], "first")
+    run_wutong("snapshot", "mount", cluster.mounts[0], snapshot_directory)
+    directory = os.open(snapshot_directory / "first", os.O_PATH)
+    with cluster.keep_nodes_paused(0):
+        reader = subprocess.Popen(["cat", f"/proc/self/fd/{directory}/frame"], pass_fds=[directory])
+        wait_until(lambda: is_waiting_for_reply(reader.pid))
+        # The server takes requests in order, so it has read the reader's after this one.
+        os.statvfs(directory)
+        reader.kill()
+        reader.wait(30)
+    os.close(directory)

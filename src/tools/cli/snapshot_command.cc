@@ -297,7 +297,7 @@ void AddSnapshotCommands(CLI::App& app) {
   SnapshotArguments& mounting = AddMountPoint(mount);
   mount.add_option("DIRECTORY", mounting.directory, "Where to mount them")
       ->required()
-      ->check(CLI::ExistingDirectory);
+      ->check(CheckNotEmpty);
   mount.add_flag("--foreground", mounting.stays_in_foreground, "Serve the mount in this process");
   SetAction(mount, [&mounting] { return MountSnapshots(mounting); });
 

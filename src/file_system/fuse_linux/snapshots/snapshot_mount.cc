@@ -2,14 +2,19 @@
 
 #define FUSE_USE_VERSION 35
 #include <fuse3/fuse.h>
+#include <sys/mount.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "fuse_linux/connection/device.h"
 #include "fuse_linux/mounts/mount_table.h"
+#include "fuse_linux/procfs/process_status.h"
 #include "fuse_linux/snapshots/snapshot_handlers.h"
+#include "host/files.h"
 #include "real_runtime/descriptor_watcher.h"
+#include "runtime/combinators.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
@@ -18,6 +23,7 @@ namespace {
 // The node fetches nothing ahead for this mount, so the kernel's requests must overlap.
 constexpr size_t kReadAheadSize = 2 * kMiB;
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kSignalPollInterval = 250ms;
 
 // Every request only reads, so one that the node's restart has interrupted can be repeated.
 Task<Result<std::string>> HandleWithRetries(SnapshotHandlers& handlers, DeviceMessage message) {
@@ -36,9 +42,20 @@ Task<Result<std::string>> HandleWithRetries(SnapshotHandlers& handlers, DeviceMe
   }
 }
 
+// The kernel lets no caller exit before its reply. FUSE_INTERRUPT comes only for the first signal,
+// which need not be fatal.
+Task<> WaitForFatalSignal(uint32_t thread_id) {
+  do {
+    co_await Sleep(kSignalPollInterval);
+  } while (
+      !HasFatalSignal(host::ReadWholeFile(fmt::format("/proc/{}/status", thread_id)).value_or("")));
+}
+
 Task<> AnswerRequest(SnapshotHandlers& handlers, int device, DeviceMessage message) {
   const uint64_t unique = message.header.unique;
-  const Result<std::string> reply = co_await HandleWithRetries(handlers, std::move(message));
+  const Result<std::string> reply = (co_await RunUntil(HandleWithRetries(handlers, message),
+                                                       WaitForFatalSignal(message.header.pid)))
+                                        .value_or(MakePosixError(EINTR));
   if (reply) {
     WriteMessage(device, unique, 0, {{MakeByteSegment(*reply)}});
   } else if (reply.error().code == ErrorCode::kPosix && reply.error().posix_errno != 0) {
@@ -48,11 +65,30 @@ Task<> AnswerRequest(SnapshotHandlers& handlers, int device, DeviceMessage messa
   }
 }
 
+// A process that has been killed leaves its mount.
+Result<> DetachDeadMounts(const std::filesystem::path& path) {
+  for (;;) {
+    const std::vector<HostMount> stack = ReadMountStacks()[path];
+    struct statfs status{};
+    if (stack.empty() || stack.back().type != "fuse.wutong-snapshots" ||
+        statfs(path.c_str(), &status) == 0 || errno != ENOTCONN) {
+      return {};
+    }
+    if (umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) != 0)
+      return host::MakeSystemError("unmount the dead mount at", path);
+  }
+}
+
 }  // namespace
 
 Result<real_runtime::OwnedDescriptor> MountSnapshots(const std::filesystem::path& mount_point,
                                                      bool allows_other_users) {
   const std::filesystem::path path = ResolveMountPoint(mount_point);
+  TRY(DetachDeadMounts(path));
+  if (std::error_code error; !std::filesystem::is_directory(path, error)) {
+    return MakeError(ErrorCode::kInvalidArgument, "cannot mount the snapshots at {:?}: {}",
+                     mount_point.native(), error ? error.message() : "it is not a directory");
+  }
   // An old set-user-ID program may have been replaced for a reason.
   std::string options =
       "ro,nosuid,nodev,default_permissions,fsname=wutong-snapshots,subtype=wutong-snapshots";
