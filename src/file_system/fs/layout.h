@@ -168,6 +168,14 @@ struct DirectoryTime {
   Kind kind = Kind::kUntracked;
 };
 
+// A link of a file that is below a quota.
+struct QuotaLink {
+  uint64_t name_hash = 0;  // Of its name, with the number of its directory as the seed.
+  uint64_t quota_id = 0;
+
+  friend bool operator==(const QuotaLink&, const QuotaLink&) = default;
+};
+
 // The quota toward which an inode counts. See docs/quotas.md#how-it-works.
 struct QuotaTag {
   static constexpr size_t kBaseFieldCount = 1;
@@ -175,6 +183,10 @@ struct QuotaTag {
   // Not 0 while the entries of a directory may have another id. It differs for each change of `id`.
   Version retag_version = 0;
   bool is_root = false;  // The directory has the quota itself, and inherits none.
+  // Of a file that has or had several links: all those below a quota. `id` is that of the last. If
+  // it is empty although `id` is active, a sole link is the inode's own entry, and several links
+  // are unknown: there were too many, or an earlier release has written the inode.
+  std::vector<QuotaLink> links;
 };
 
 // Whether a file lacks writes that a node has accepted. See fs/files/lost_writes.h.
