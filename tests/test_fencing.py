@@ -90,6 +90,7 @@ def check_woken_node(create_cluster, has_disk, expected_kinds):
     files |= publish_files(paused, "last")
     for descriptor in (unchanged, changed, created):
         os.write(descriptor, contents[-1:])
+    os.pwrite(uploading, piece, 0)  # Only the first write after a flush waits for the log.
 
     # A short pause, so that the last entries and inodes are not written home before the partition.
     cluster.pause_node(PAUSED_NODE)

@@ -67,6 +67,8 @@ def test_restart_after_crash_restores_mount_and_lists_interrupted_file(cluster):
     [failed_node] = json.loads(run_wutong("interrupted", mount, "--json", "--clear").stdout)
     assert failed_node["node"] == "node2"
     assert [file["path"] for file in failed_node["files"]] == ["/shot/interrupted"]
+    assert failed_node["files"][0]["has_lost_writes"]
+    run_wutong("interrupted", "--release", mount / "shot/interrupted")
     assert json.loads(run_wutong("interrupted", cluster.mounts[0], "--json").stdout) == []
 
 
