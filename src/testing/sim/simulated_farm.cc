@@ -21,7 +21,6 @@ SimulatedFarm::SimulatedFarm(FarmOptions options)
   const size_t storage_node_count = options_.node_count - options_.diskless_node_count;
   options_.node.cluster_id = kClusterId;
   if (options_.node.journal_bytes == 0) options_.node.journal_bytes = kMiB;
-  options_.node.controller.initial_storage_node_count = storage_node_count;
   for (size_t i = 0; i < options_.node_count; ++i) {
     GetSimulator().AddMachine();
     hosts_.push_back(std::make_unique<Host>());
@@ -29,6 +28,8 @@ SimulatedFarm::SimulatedFarm(FarmOptions options)
     options_.disk_sizes.try_emplace(i, std::vector{options_.disk_size});
     for (const uint64_t size : options_.disk_sizes[i]) AddDisk(i, size);
   }
+  options_.node.controller.initial_storage_node_count =
+      std::ranges::count_if(hosts_, [](const auto& host) { return host->disk_count > 0; });
   options_.node.controllers = GetControllerAddresses();
   for (size_t i = 0; i < options_.node_count; ++i) StartNode(i);
   if (!WaitUntilHealthy()) AbortWithMessage("the cluster did not form:" + DescribeState());
