@@ -5,13 +5,11 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
-#include <map>
 
 #include "rpc/call_channel.h"
 #include "rpc/connect_tracker.h"
 #include "rpc/dispatcher.h"
 #include "rpc/handshake.h"
-#include "rpc/relay_prototype.h"
 #include "rpc/remote_channel.h"
 #include "runtime/combinators.h"
 
@@ -28,48 +26,6 @@ constexpr Duration kIdleTime = 15s;
 struct PendingHandshake {
   TimePoint start_time;
   Event displaced;
-};
-
-constexpr MethodId kRelayMethod = 19;
-constexpr MethodId kProbeMethod = 9;  // Every release answers it.
-constexpr size_t kRelayProbeCount = 3;
-constexpr Duration kOtherSilenceTimeout = 750ms;
-constexpr Duration kDirectProbeInterval = 2s;
-constexpr Duration kProbeTimeout = 10s;
-
-Duration GetSilenceTimeout(Channel channel) {
-  if (channel != Channel::kForeground) return kOtherSilenceTimeout;
-  static const char* const value = std::getenv("WUTONG_SILENCE_MS");
-  return value != nullptr ? std::atoi(value) * 1ms : 100ms;
-}
-
-// Decoder has no accessor for its remaining bytes, and adding one recompiles every file.
-const Buffer& GetDecoderInput(const Decoder& decoder);
-template <Buffer Decoder::* kMember>
-struct DecoderInputAccessor {
-  friend const Buffer& GetDecoderInput(const Decoder& decoder) { return decoder.*kMember; }
-};
-template struct DecoderInputAccessor<&Decoder::input_>;
-
-struct RelayPrefix {
-  Address destination;
-  MethodId method = 0;
-  Channel channel = Channel::kForeground;
-};
-
-struct Route {
-  Address relay;  // Empty for the direct path.
-  std::list<PendingCall*> calls;
-  TimePoint silence_start;
-  TimePoint next_direct_probe_time;
-  bool is_watched = false;
-  bool is_suspect = false;
-};
-
-struct RouteSearch {
-  bool is_current_answered = false;
-  std::optional<Address> first_answered;
-  Condition changed;
 };
 
 class NetworkRpcEndpoint final : public RpcEndpoint {
@@ -90,23 +46,6 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
 
   void StartAccepting(std::unique_ptr<Listener> listener, Authenticator* authenticator) {
     scope_.Spawn(AcceptConnections(std::move(listener), authenticator));
-    relay_registration_ = dispatcher_.Register(
-        kRelayMethod, scope_,
-        [this](CallHeader header, Decoder body) { return ForwardCall(header, std::move(body)); });
-  }
-
-  void SetRelayCandidates(std::vector<Address> candidates, std::vector<Address> controllers) {
-    controllers_ = std::move(controllers);
-    relay_candidates_ = std::move(candidates);
-  }
-
-  // `relay` is empty for the direct path.
-  Task<bool> ProbeRoute(Address address, Address relay, Channel channel, Duration timeout) {
-    Encoder body;
-    body.Write(Buffer());
-    co_return (
-        co_await CallThrough(address, relay, kProbeMethod, {}, body, {channel, timeout}, nullptr))
-        .has_value();
   }
 
   const Address& GetAddress() const override { return address_; }
@@ -116,9 +55,6 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   }
 
   void Disconnect(const Address& address) override {
-    if (const auto routes = routes_.find(address); routes != routes_.end()) {
-      for (Route& route : routes->second) FailCalls(route);
-    }
     const auto peer = peers_.find(address);
     if (peer == peers_.end()) return;
     for (const std::weak_ptr<RemoteChannel>& slot : peer->second) {
@@ -128,164 +64,16 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   }
 
   Duration GetConnectDelay(const Address& address) const override {
-    const auto route = routes_.find(address);
-    if (route != routes_.end() &&
-        !std::ranges::all_of(route->second, &Address::empty, &Route::relay)) {
-      return 0s;
-    }
     return connect_tracker_.GetConnectDelay(address, loop_.GetTime());
   }
 
  private:
   Task<Result<Decoder>> CallEncoded(const Address& address, MethodId method, CallHeader header,
                                     const Encoder& body, CallOptions options) override {
-    static const bool is_enabled = HasPrototypeOption("relay");
-    Route* route = is_enabled && address != address_
-                       ? &routes_[address][std::to_underlying(options.channel)]
-                       : nullptr;
-    return CallThrough(address, {}, method, header, body, options, route);
-  }
-
-  Task<Result<Encoder>> ForwardCall(CallHeader header, Decoder request) {
-    const auto [prefix, payload] =
-        CO_TRY((request.ReadLastValue<std::pair<RelayPrefix, Buffer>>()));
-    Encoder body;
-    body.AppendBytes(payload);
-    Decoder response = CO_TRY(co_await CallThrough(prefix.destination, {}, prefix.method, header,
-                                                   body, {prefix.channel}, nullptr));
-    const Buffer& frame = GetDecoderInput(response);
-    Encoder encoder;
-    encoder.AppendBytes(
-        Buffer::CopyFrom(frame.GetView().substr(frame.size() - response.GetRemainingSize())));
-    co_return encoder;
-  }
-
-  static void FailCalls(Route& route) {
-    for (PendingCall* call : route.calls) {
-      if (call->result) continue;
-      call->unlink();
-      call->result.emplace(MakeError(ErrorCode::kUnavailable, "the route has changed"));
-      call->completed.NotifyAll();
-    }
-  }
-
-  Task<> RecordProbe(Address address, Channel channel, Address relay, bool is_current,
-                     RouteSearch& search) {
-    ++loop_.GetMetrics().GetValue("prototype_probes");
-    if (!co_await ProbeRoute(address, relay, channel, kProbeTimeout)) co_return;
-    if (is_current) {
-      search.is_current_answered = true;
-    } else if (!search.first_answered) {
-      search.first_answered = relay;
-    }
-    search.changed.NotifyAll();
-  }
-
-  // Changes the route only if another path answers while the current one does not.
-  Task<> SearchRoute(Address address, Channel channel, Route& route) {
-    RouteSearch search;
-    TaskScope scope(loop_);
-    const Duration delay = GetSilenceTimeout(channel) / 2;
-    const Address old_relay = route.relay;
-    scope.Spawn(RecordProbe(address, channel, route.relay, true, search));
-    if (!search.is_current_answered) co_await search.changed.WaitUntil(loop_.GetTime() + delay);
-    for (int round = 0; round < 4 && !search.is_current_answered && !search.first_answered;
-         ++round) {
-      if (round == 0 && !route.relay.empty())
-        scope.Spawn(RecordProbe(address, channel, {}, false, search));
-      for (size_t i = 0; i < kRelayProbeCount && !relay_candidates_.empty(); ++i) {
-        const Address& relay = relay_candidates_[loop_.GenerateRandom() % relay_candidates_.size()];
-        if (relay == address || relay == address_ || relay == route.relay) continue;
-        scope.Spawn(RecordProbe(address, channel, relay, false, search));
-      }
-      // Every node with a lease reaches a controller.
-      if (round == 1 && HasPrototypeOption("controllers")) {
-        for (const Address& relay : controllers_) {
-          if (relay == address || relay == address_ || relay == route.relay) continue;
-          scope.Spawn(RecordProbe(address, channel, relay, false, search));
-        }
-      }
-      co_await search.changed.WaitUntil(loop_.GetTime() + delay * (round == 0 ? 1 : 2 << round));
-    }
-    if (!search.is_current_answered && search.first_answered) {
-      co_await search.changed.WaitUntil(loop_.GetTime() + delay);
-    }
-    if (!search.is_current_answered && search.first_answered && route.relay == old_relay) {
-      ++loop_.GetMetrics().GetValue("prototype_switches");
-      // The foreground channel notices a failure first, so the others follow it.
-      for (size_t index = 0; index < kChannelCount; ++index) {
-        Route& other = routes_[address][index];
-        if (other.relay != old_relay || (&other != &route && channel != Channel::kForeground)) {
-          continue;
-        }
-        other.relay = *search.first_answered;
-        other.next_direct_probe_time = loop_.GetTime() + kDirectProbeInterval;
-        FailCalls(other);
-        RemoteChannel* remote = FindOpenChannel(peers_[address][index]);
-        if (old_relay.empty() && remote) remote->Close({ErrorCode::kUnavailable, "rerouted"});
-      }
-    }
-  }
-
-  // No call is pending at the change, so none fails or is overtaken.
-  Task<> ReturnToDirectPath(Address address, Channel channel, Route& route) {
-    ++loop_.GetMetrics().GetValue("prototype_probes");
-    if (!co_await ProbeRoute(address, {}, channel, kDirectProbeInterval)) co_return;
-    for (int i = 0; i < 50 && !route.calls.empty(); ++i) co_await Sleep(10ms);
-    if (route.calls.empty()) route.relay.clear();
-  }
-
-  Task<> WatchRoute(Address address, Channel channel, Route& route) {
-    while (!route.calls.empty() || route.is_suspect) {
-      const TimePoint deadline = route.silence_start + GetSilenceTimeout(channel);
-      if (loop_.GetTime() < deadline && !route.is_suspect) {
-        co_await Sleep(deadline - loop_.GetTime());
-        continue;
-      }
-      co_await SearchRoute(address, channel, route);
-      route.is_suspect = false;
-      route.silence_start = loop_.GetTime();
-    }
-    route.is_watched = false;
-  }
-
-  // With a `route`, its relay replaces `relay`.
-  Task<Result<Decoder>> CallThrough(const Address& address, Address relay, MethodId method,
-                                    CallHeader header, const Encoder& body, CallOptions options,
-                                    Route* route) {
     CO_TRY(ValidateMessageSize(body));
     const TimePoint deadline = loop_.ComputeDeadline(options.timeout);
-    if (route != nullptr) relay = route->relay;
-    if (route != nullptr && !relay.empty() && loop_.GetTime() >= route->next_direct_probe_time) {
-      route->next_direct_probe_time = loop_.GetTime() + kDirectProbeInterval;
-      scope_.Spawn(ReturnToDirectPath(address, options.channel, *route));
-    }
-    Encoder relayed_body;
-    if (!relay.empty()) {
-      Buffer payload = Buffer::Allocate(body.GetSize());
-      body.CopyTo(payload.GetMutableData());
-      relayed_body.Write(std::pair(RelayPrefix{address, method, options.channel}, payload));
-      loop_.GetMetrics().GetValue("prototype_relayed") += route != nullptr;
-    }
-    PendingCall call(
-        {++last_call_id_, relay.empty() ? method : kRelayMethod, header, options.channel},
-        relay.empty() ? body : relayed_body);
-    std::list<PendingCall*>::iterator entry;
-    if (route != nullptr) {
-      if (route->calls.empty()) route->silence_start = loop_.GetTime();
-      entry = route->calls.insert(route->calls.end(), &call);
-      if (!std::exchange(route->is_watched, true))
-        scope_.Spawn(WatchRoute(address, options.channel, *route));
-    }
-    const absl::Cleanup remove_call = [&] {
-      if (route == nullptr) return;
-      route->calls.erase(entry);
-      if (call.result && *call.result) route->silence_start = loop_.GetTime();
-      // A connection that is refused leaves no call pending.
-      route->is_suspect |= call.result && !*call.result && relay == route->relay &&
-                           call.result->error().code == ErrorCode::kUnavailable;
-    };
-    SelectChannel(relay.empty() ? address : relay, options.channel).StartCall(call);
+    PendingCall call({++last_call_id_, method, header, options.channel}, body);
+    SelectChannel(address, options.channel).StartCall(call);
     if (!call.result) co_await call.completed.WaitUntil(deadline);
     if (call.result) co_return *std::move(call.result);
     co_return MakeError(ErrorCode::kTimeout, "no response to method {} within {} ms", method,
@@ -444,25 +232,10 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   std::shared_ptr<LocalChannel> local_channel_;
   boost::unordered_flat_map<Address, std::array<std::weak_ptr<RemoteChannel>, kChannelCount>>
       peers_;
-  std::map<Address, std::array<Route, kChannelCount>> routes_;
-  std::vector<Address> relay_candidates_;
-  std::vector<Address> controllers_;
-  std::shared_ptr<void> relay_registration_;
   TaskScope scope_;
 };
 
 }  // namespace
-
-void SetRelayCandidates(RpcEndpoint& endpoint, std::vector<Address> candidates,
-                        std::vector<Address> controllers) {
-  static_cast<NetworkRpcEndpoint&>(endpoint).SetRelayCandidates(std::move(candidates),
-                                                                std::move(controllers));
-}
-
-Task<bool> ProbeDirectPath(RpcEndpoint& endpoint, Address address, Duration timeout) {
-  return static_cast<NetworkRpcEndpoint&>(endpoint).ProbeRoute(std::move(address), {},
-                                                               Channel::kForeground, timeout);
-}
 
 Result<std::unique_ptr<RpcEndpoint>> CreateRpcEndpoint(EventLoop& loop, Network& network,
                                                        const Address& listen_address,

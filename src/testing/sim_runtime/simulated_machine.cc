@@ -1,7 +1,6 @@
 #include "sim_runtime/simulated_machine.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace wutong::sim_runtime {
 namespace {
@@ -70,7 +69,6 @@ void SimulatedMachine::OnWorkAdded() {
     if (!deadline) return;
     time = std::max(time, ConvertToTrueTime(std::min(*deadline, GetTime() + kMaxTimerDelay)));
   }
-  time = std::max(time, Duration(GetMetrics().GetValue("prototype_busy_until")));
   if (!turn_times_.empty() && turn_times_.back() <= time) return;
   turn_times_.push_back(time);
   events_.ScheduleAfter(time - events_.GetTime(), [this] { RunTurn(); });
@@ -81,16 +79,7 @@ void SimulatedMachine::RunTurn() {
   if (is_paused_) return;
   is_running_ = true;
   for (auto& completion : std::exchange(completions_, {})) completion();
-  // Prototype: each remote call costs its caller WUTONG_CALL_COST_US of CPU time.
-  static const char* const cost = std::getenv("WUTONG_CALL_COST_US");
-  const int64_t& call_count = GetMetrics().GetValue("rpc_remote_calls_total");
-  const int64_t first_call_count = call_count;
   RunReadyTasks();
-  if (cost != nullptr) {
-    int64_t& busy_until = GetMetrics().GetValue("prototype_busy_until");
-    busy_until = std::max(busy_until, events_.GetTime().count()) +
-                 (call_count - first_call_count) * std::atoi(cost) * 1000;
-  }
   is_running_ = false;
   OnWorkAdded();
 }

@@ -11,7 +11,6 @@
 #include "cluster/map/feature_level.h"
 #include "cluster/map/generation.h"
 #include "cluster/map/map_lineage.h"
-#include "rpc/relay_prototype.h"
 
 namespace wutong::cluster {
 namespace {
@@ -556,16 +555,6 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
   disk_reports_.RecordStatus(draft_, draft_.incarnations.at(header.sender).node, request.disks,
                              request.counted_writes);
   const TimePoint arrival_time = loop_.GetTime();
-  if (rpc::HasPrototypeOption("demote") && !request.silent_peers.empty() &&
-      request.silent_peers.back() > rpc::kFailedShareBase + 150) {
-    NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(header.sender).node);
-    if (!node.slowness.IsSlow()) {
-      Log(LogLevel::kWarning, "demoting node {:?}: {} permille of its probes fail", node.name,
-          request.silent_peers.back() - rpc::kFailedShareBase);
-      node.slowness = {SlowCause::kNetwork, 6, draft_.tick};
-      is_draft_edited_ = true;
-    }
-  }
   slow_nodes_.RecordLatencies(draft_.incarnations.at(header.sender).node, request.latencies,
                               arrival_time);
   if (request.renewal_count == 0) next_checkpoint_time_ = loop_.GetTime();

@@ -8,7 +8,6 @@
 
 #include "base/safety_rules.h"
 #include "cluster/controller/domain_cut.h"
-#include "rpc/relay_prototype.h"
 
 namespace wutong::cluster {
 namespace {
@@ -173,7 +172,6 @@ bool FailureDetector::DetectDomainCut(const ClusterMap& map, const std::vector<R
 }
 
 void FailureDetector::EvictReportedNodes(const ClusterMap& map, TimePoint now) {
-  if (rpc::HasPrototypeOption("noevict")) return;
   std::vector<Report> reports = ListReports(now);
   // Unrelated pairs of nodes lose contact together if the network is congested. Evictions would add
   // recovery traffic to it.
@@ -181,7 +179,7 @@ void FailureDetector::EvictReportedNodes(const ClusterMap& map, TimePoint now) {
       !DetectDomainCut(map, reports, now)) {
     congestion_end_ = now + kMassFailureDelay;
   }
-  const bool is_congested = now < congestion_end_ && !rpc::HasPrototypeOption("rank");
+  const bool is_congested = now < congestion_end_;
   const Duration eviction_age = kEvictionReportAge + (is_congested ? kMassFailureDelay : 0s);
   while (EvictMostReportedNode(map, reports, eviction_age, now)) reports = ListReports(now);
 
@@ -215,40 +213,11 @@ bool FailureDetector::EvictMostReportedNode(const ClusterMap& map,
     reported.insert(peer);
     if (age >= eviction_age) suspects.insert({reporter, peer});
   }
-  const auto get_failed_share = [this](Incarnation suspect) -> Incarnation {
-    const auto& entries = members_.at(suspect).reports;
-    const auto entry = entries.lower_bound(rpc::kFailedShareBase);
-    if (entry == entries.end() || !rpc::HasPrototypeOption("rank")) return 0;
-    return entry->first - rpc::kFailedShareBase;
-  };
-  if (rpc::HasPrototypeOption("rank")) {
-    std::set<NodeId> evicted_nodes;
-    for (const auto& [incarnation, member] : members_) {
-      if (member.is_evicted) evicted_nodes.insert(member.node);
-    }
-    // Keeps each group's last complete replica, and every end with a lower share than its peer.
-    std::erase_if(suspects, [&](Incarnation suspect) {
-      const NodeId node = members_.at(suspect).node;
-      const auto is_last_replica = [&](const GroupRecord& group) {
-        bool has_node = false;
-        for (const Replica& replica : group.write_set) {
-          if (!replica.is_complete) continue;
-          if (replica.node != node && !evicted_nodes.contains(replica.node)) return false;
-          has_node |= replica.node == node;
-        }
-        return has_node;
-      };
-      return std::ranges::any_of(map.groups, is_last_replica) ||
-             std::ranges::all_of(neighbors[suspect], [&](Incarnation peer) {
-               return get_failed_share(peer) > get_failed_share(suspect);
-             });
-    });
-  }
   if (suspects.empty()) return false;
   const Incarnation evicted = std::ranges::max(suspects, {}, [&](Incarnation suspect) {
     const bool is_cut_off =
         now < cut_end_ && map.nodes.at(members_.at(suspect).node).failure_domain == cut_domain_;
-    return std::tuple(is_cut_off, get_failed_share(suspect), neighbors[suspect].size(),
+    return std::tuple(is_cut_off, neighbors[suspect].size(),
                       CountEvictedCounterparts(members_.at(suspect).node),
                       reported.contains(suspect), !members_.at(suspect).is_controller);
   });

@@ -6,7 +6,6 @@
 #include "cluster/map/generation.h"
 #include "cluster/map/map_lineage.h"
 #include "cluster/member/local_disks.h"
-#include "rpc/relay_prototype.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -38,55 +37,6 @@ Task<> WaitForNewPrimaries(rpc::RpcEndpoint& rpc, const ClusterMap& map, Epoch p
     if (group.primary_epoch <= previous_epoch || !group.GetPrimary()) continue;
     const Address& address = map.nodes.at(*group.GetPrimary()).address;
     while (!co_await rpc.Call(address, {}, ReachabilityProbeRequest{})) co_await Sleep(1s);
-  }
-}
-
-std::vector<Address> ListTrustedStorageNodes(const ClusterMap& map, const Address& own_address) {
-  std::set<NodeId> nodes;
-  for (const auto& [id, disk] : map.disks) nodes.insert(disk.node);
-  std::vector<Address> addresses;
-  for (const NodeId id : nodes) {
-    const NodeRecord& node = map.nodes.at(id);
-    if (node.incarnation != 0 && !node.slowness.IsSlow() && node.address != own_address) {
-      addresses.push_back(node.address);
-    }
-  }
-  return addresses;
-}
-
-Task<> CountFailedProbe(rpc::RpcEndpoint& rpc, Address address, size_t& failure_count) {
-  const bool is_answered = co_await rpc::ProbeDirectPath(rpc, std::move(address), 500ms);
-  failure_count += !is_answered;
-}
-
-// After a route has changed or a peer was silent, measures the failed share of the direct links.
-Task<> SampleLinks(EventLoop& loop, rpc::RpcEndpoint& rpc, const ClusterMap& map) {
-  constexpr size_t kSampleSize = 64;
-  Metrics& metrics = loop.GetMetrics();
-  for (int64_t event_count = 0;; co_await Sleep(500ms)) {
-    std::vector<Address> peers = ListTrustedStorageNodes(map, rpc.GetAddress());
-    std::vector<Address> controllers;
-    for (const auto& [id, node] : map.nodes) {
-      if (node.is_controller && node.incarnation != 0) controllers.push_back(node.address);
-    }
-    rpc::SetRelayCandidates(rpc, peers, std::move(controllers));
-    const int64_t count =
-        metrics.GetValue("prototype_switches") + metrics.GetValue("prototype_silences");
-    if (std::exchange(event_count, count) == count || peers.empty() ||
-        !(rpc::HasPrototypeOption("demote") || rpc::HasPrototypeOption("rank"))) {
-      continue;
-    }
-    size_t failure_count = 0;
-    std::vector<Task<>> probes;
-    while (!peers.empty() && probes.size() < kSampleSize) {
-      std::swap(peers[loop.GenerateRandom() % peers.size()], peers.back());
-      probes.push_back(CountFailedProbe(rpc, peers.back(), failure_count));
-      peers.pop_back();
-    }
-    const size_t probe_count = probes.size();
-    metrics.GetValue("prototype_samples") += probe_count;
-    co_await WhenAll(std::move(probes));
-    metrics.GetValue("prototype_failed_share") = 1000 * failure_count / probe_count;
   }
 }
 
@@ -137,7 +87,6 @@ ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
   for (const auto& [id, node] : map_.nodes) UpdatePeer(id);
   internal_scope_.Spawn(FollowMap());
   internal_scope_.Spawn(SendHeartbeats());
-  if (rpc::HasPrototypeOption("")) internal_scope_.Spawn(SampleLinks(loop, rpc, map_));
 }
 
 ClusterMember::~ClusterMember() {
@@ -422,11 +371,6 @@ Task<> ClusterMember::SendHeartbeats() {
         .join_id = join_id_,
         .known_tick = tick_};
     if (!scope_.IsClosed()) request.preallocated_bytes = GetPreallocatedBytes();
-    if (rpc::HasPrototypeOption("demote") || rpc::HasPrototypeOption("rank")) {
-      loop_.GetMetrics().GetValue("prototype_silences") += !request.silent_peers.empty();
-      request.silent_peers.push_back(rpc::kFailedShareBase +
-                                     loop_.GetMetrics().GetValue("prototype_failed_share"));
-    }
     request.latencies = latency_monitor_.SampleLatencies();
     request.accepted_connection_count =
         loop_.GetMetrics().GetValue(rpc::kAcceptedConnectionsMetric);
