@@ -11,12 +11,13 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
-from local_cluster import (LAST_RELEASE, WUTONG, is_process_running, is_waiting_for_reply,
-                           poll_until, run_wutong, wait_until)
+from local_cluster import (FULL_TIMEOUT_AGE, LAST_RELEASE, WUTONG, is_process_running,
+                           is_waiting_for_reply, poll_until, run_wutong, wait_until)
 from posix_support import get_errno, requires_release, run_command, select_size
 from remote_interpreter import RemoteInterpreter
 
@@ -219,6 +220,26 @@ def test_stop_during_restart_releases_locks(create_cluster, local_directory):
         wait_until(lambda: not cluster.is_node_running(2))
         waiter.send_expression("fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)")
         assert waiter.read_result(timeout=20) == "None"  # The reservation would last for 30 s.
+
+
+@pytest.mark.parametrize("event", ["restart", "crash"])
+def test_closed_large_file_gets_no_attribute_timeout(cluster, event):
+    """The end of such a timeout could make the event loop wait for the file's eviction."""
+    peer, _, local = (mount / "cache" for mount in cluster.mounts)
+    peer.write_bytes(bytes(8 << 20))
+    descriptor = os.open(local, os.O_PATH)
+    release_count = cluster.get_metrics(2)["fuse_release_requests_total"]
+    local.read_bytes()
+    wait_until(lambda: cluster.get_metrics(2)["fuse_release_requests_total"] > release_count)
+    time.sleep(FULL_TIMEOUT_AGE)
+    if event == "restart":
+        cluster.restart_node(2)
+    else:
+        cluster.kill_nodes(2)
+        cluster.start_node(2)
+    counts = cluster.measure_counters(2, lambda: [os.fstat(descriptor) for _ in range(100)])
+    os.close(descriptor)
+    assert counts["fuse_getattr_requests_total"] >= 100
 
 
 @pytest.mark.parametrize("event", ["restart", "crash", "crash without map"])

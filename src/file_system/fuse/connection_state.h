@@ -15,6 +15,7 @@ namespace wutong::fuse {
 struct ConnectionState {
   ConnectionState() {
     policy.nodes.SetMirror(crash_state.nodes);
+    policy.large_files.SetMirror(crash_state.large_files);
     shared_memory_files.SetMirror(crash_state.shared_memory_files);
   }
   ConnectionState(const ConnectionState&) = delete;

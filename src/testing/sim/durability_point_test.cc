@@ -235,6 +235,8 @@ enum class FlushCall : uint8_t {
   kCloseAfterRestart,
   kCloseAfterUpgrade,      // From release 0.3.0, which saves no unflushed block.
   kCloseAfterSynchronize,  // As for `wutong fsck`, or for a restart that is refused.
+  kCloseAfterFlush,        // As by a child process that has inherited the descriptor.
+  kCloseAfterFlushAndRestart,
 };
 
 class LostReplicaTest : public DurabilityPointTest,
@@ -266,15 +268,20 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
   const fs::HandleId handle = WriteOpenFile(path, GenerateBytes(1, kMiB));
   farm_.Call(kWriter, &PathClient::Write, handle, 2 * fs::kPageSpan, "end");
   farm_.RunFor(10s);
+  const bool restarts = std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterFlushAndRestart;
+  if (restarts || std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterFlush) {
+    ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Flush(handle)));
+  }
   if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterSyncAll) {
     ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).SyncAllFiles()));
-  } else if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterRestart) {
+  } else if (restarts || std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterRestart) {
     StartWithSavedFiles(farm_, kWriter, StopForRestart(farm_, kWriter));
     ASSERT_TRUE(farm_.WaitUntilHealthy());
   } else if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterUpgrade) {
     ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetNode(kWriter)->Synchronize(/*is_final=*/true)));
     fs::SavedFiles saved = Decode<fs::SavedFiles>(StopForRestart(farm_, kWriter)).value();
     saved.lists_all_unflushed_blocks = false;
+    saved.files.at(0).unflushed_blocks = {};
     StartWithSavedFiles(farm_, kWriter, Encode(saved));
     ASSERT_TRUE(farm_.WaitUntilHealthy());
   } else if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterSynchronize) {
@@ -289,6 +296,8 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
     case FlushCall::kCloseAfterRestart:
     case FlushCall::kCloseAfterUpgrade:
     case FlushCall::kCloseAfterSynchronize:
+    case FlushCall::kCloseAfterFlush:
+    case FlushCall::kCloseAfterFlushAndRestart:
       farm_.Call(kWriter, &PathClient::Close, handle);
       break;
     case FlushCall::kPeerSync:
@@ -335,7 +344,8 @@ INSTANTIATE_TEST_SUITE_P(
                                      FlushCall::kExchange, FlushCall::kUnlock,
                                      FlushCall::kCloseAfterSyncAll, FlushCall::kCloseAfterRestart,
                                      FlushCall::kCloseAfterUpgrade,
-                                     FlushCall::kCloseAfterSynchronize)));
+                                     FlushCall::kCloseAfterSynchronize, FlushCall::kCloseAfterFlush,
+                                     FlushCall::kCloseAfterFlushAndRestart)));
 
 }  // namespace
 }  // namespace wutong::sim

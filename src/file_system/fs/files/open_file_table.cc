@@ -48,6 +48,7 @@ void OpenFileTable::RemoveHandle(HandleId id) {
   file.writable_handle_count -= handle->is_writable;
   writable_handle_count_ -= handle->is_writable;
   file.writable_handles.erase(id);
+  if (file.writable_handle_count == 0) file.unflushed_blocks.ForgetFlushedBlocks();
   CHECK(file.writable_handle_count > 0 || !file.buffer.HasUncommittedData());
   if (--file.handle_count > 0) return;
   change_times_.erase(file.inode);

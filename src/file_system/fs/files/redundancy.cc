@@ -76,7 +76,10 @@ Task<Result<>> UpdateEntryBlock(Session& session, OpenFile& file) {
 // Reads the file's whole map, so it does nothing while every group is redundant.
 Task<Result<>> ResolveUnknownBlocks(Session& session, OpenFile& file, CachedInode* pinned) {
   constexpr Epoch kEpoch = 0;
-  if (ListGroupsWithoutRedundancy(session.membership.GetMap(), kEpoch).empty()) co_return {};
+  if (ListGroupsWithoutRedundancy(session.membership.GetMap(), kEpoch).empty()) {
+    file.unflushed_blocks.RecordRedundantEpoch(session.membership.GetMap().epoch);
+    co_return {};
+  }
   LockedInode locked;
   if (pinned == nullptr) locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
   CachedInode& cached = pinned != nullptr ? *pinned : *locked.cached;
@@ -108,8 +111,23 @@ Task<Result<>> ResolveUnknownBlocks(Session& session, OpenFile& file, CachedInod
 
 }  // namespace
 
+void MarkNameFlushed(OpenFile& file) {
+  const std::unique_ptr<UnflushedName> name = std::move(file.unflushed_name);
+  if (!name) return;
+  file.unflushed_blocks.SetFlushedName(
+      {name->parent, std::move(name->name), name->block, name->epoch});
+}
+
+void RestoreFlushedName(const cluster::ClusterMap& map, OpenFile& file) {
+  if (file.unflushed_name) return;
+  if (std::optional<FlushedName> name = file.unflushed_blocks.TakeFlushedName(map.epoch)) {
+    file.unflushed_name = std::make_unique<UnflushedName>(
+        UnflushedName{name->parent, std::move(name->name), name->block, name->epoch});
+  }
+}
+
 Task<Result<>> RestoreMovedData(Session& session, OpenFile& file, CachedInode* pinned) {
-  if (file.unflushed_blocks.GetState().has_unknown_blocks) {
+  if (file.unflushed_blocks.NeedsUnknownBlockCheck(session.membership.GetMap().epoch)) {
     const Result<> result = co_await ResolveUnknownBlocks(session, file, pinned);
     if (!result && result.error().posix_errno != ESTALE) co_return result;
   }

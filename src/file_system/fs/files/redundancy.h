@@ -12,6 +12,10 @@ Task<Result<>> RestoreRedundancy(Session& session, OpenFile& file, CachedInode* 
 // It locks the directory, so the caller must pin no lock.
 Task<Result<>> RestoreNameRedundancy(Session& session, OpenFile& file);
 
+// These move the file's name to and from UnflushedBlocks::State::flushed_name.
+void MarkNameFlushed(OpenFile& file);
+void RestoreFlushedName(const cluster::ClusterMap& map, OpenFile& file);
+
 // A peer's commit can move this node's unflushed bytes into its own blocks. So if a peer has
 // written the inode, this rewrites the windows of those bytes that use any group which has lost
 // redundancy. It first replaces UnflushedBlocks::AddUnknownBlocks with the file's blocks and name.

@@ -34,6 +34,22 @@ bool LacksRedundancy(const cluster::ClusterMap& map, GroupId group, Epoch epoch,
   return domains.size() < std::min<size_t>(map.replica_count, write_set_domains.size());
 }
 
+void MergeEntry(std::vector<WrittenBlocks>& entries, const cluster::ClusterMap& map,
+                const WrittenBlocks& added) {
+  const GroupId group = GetGroupId(added.first_block);
+  const auto entry = std::ranges::find_if(entries, [&](const WrittenBlocks& blocks) {
+    return blocks.kind == added.kind && GetGroupId(blocks.first_block) == group &&
+           (blocks.epoch == added.epoch ||
+            std::min(blocks.epoch, added.epoch) >= map.groups[group].write_set_epoch);
+  });
+  if (entry == entries.end()) return entries.push_back(added);
+  entry->first_block = std::min(entry->first_block, added.first_block);
+  entry->last_block = std::max(entry->last_block, added.last_block);
+  entry->offsets = {std::min(entry->offsets.begin, added.offsets.begin),
+                    std::max(entry->offsets.end, added.offsets.end)};
+  entry->byte_count += added.byte_count;
+}
+
 }  // namespace
 
 bool LacksRedundancy(const cluster::ClusterMap& map, GroupId group, Epoch epoch) {
@@ -51,18 +67,35 @@ std::vector<GroupId> ListGroupsWithoutRedundancy(const cluster::ClusterMap& map,
 }
 
 void UnflushedBlocks::Add(const cluster::ClusterMap& map, const WrittenBlocks& added) {
-  const GroupId group = GetGroupId(added.first_block);
-  const auto entry = std::ranges::find_if(state_.entries, [&](const WrittenBlocks& blocks) {
-    return blocks.kind == added.kind && GetGroupId(blocks.first_block) == group &&
-           (blocks.epoch == added.epoch ||
-            std::min(blocks.epoch, added.epoch) >= map.groups[group].write_set_epoch);
+  MergeEntry(state_.entries, map, added);
+}
+
+void UnflushedBlocks::MarkFlushed(const cluster::ClusterMap& map) {
+  if (state_.flushed_entries.empty()) std::swap(state_.flushed_entries, state_.entries);
+  for (const WrittenBlocks& blocks : state_.entries)
+    MergeEntry(state_.flushed_entries, map, blocks);
+  state_ = {.has_unknown_blocks = state_.has_unknown_blocks,
+            .flushed_entries = std::move(state_.flushed_entries),
+            .flushed_name = std::move(state_.flushed_name)};
+}
+
+void UnflushedBlocks::RestoreFlushedBlocks(const cluster::ClusterMap& map) {
+  std::erase_if(state_.flushed_entries, [&](const WrittenBlocks& blocks) {
+    if (!blocks.LacksRedundancy(map)) return false;
+    Add(map, blocks);
+    return true;
   });
-  if (entry == state_.entries.end()) return state_.entries.push_back(added);
-  entry->first_block = std::min(entry->first_block, added.first_block);
-  entry->last_block = std::max(entry->last_block, added.last_block);
-  entry->offsets = {std::min(entry->offsets.begin, added.offsets.begin),
-                    std::max(entry->offsets.end, added.offsets.end)};
-  entry->byte_count += added.byte_count;
+}
+
+std::optional<FlushedName> UnflushedBlocks::TakeFlushedName(Epoch current_epoch) {
+  if (!state_.flushed_name || state_.flushed_name->epoch == current_epoch) return std::nullopt;
+  return std::exchange(state_.flushed_name, std::nullopt);
+}
+
+void UnflushedBlocks::ForgetFlushedBlocks() {
+  state_.flushed_entries.clear();
+  state_.flushed_name.reset();
+  state_.has_unknown_blocks = false;
 }
 
 void UnflushedBlocks::RecordInodeWrite(Version previous_version, Version version) {

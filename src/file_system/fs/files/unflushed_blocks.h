@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -33,8 +34,18 @@ struct WrittenBlocks {
   friend bool operator==(const WrittenBlocks&, const WrittenBlocks&) = default;
 };
 
+// The fields of an UnflushedName that a flush has checked.
+struct FlushedName {
+  BlockNumber parent = 0;
+  std::string name;
+  BlockNumber block = 0;
+  Epoch epoch{};
+};
+
 // The blocks that a file has received since its last requested flush, which must leave each on two
 // machines. Its size depends on the number of groups, and not on that of blocks.
+// Any process can cause such a flush, as by closing an inherited descriptor. So the *flushed*
+// blocks are checked again by each later one, until a writer's fsync or the last writer's close.
 class UnflushedBlocks {
  public:
   // A restart passes this to the next process.
@@ -46,6 +57,8 @@ class UnflushedBlocks {
     Version last_inode_version = 0;  // Of this node's last write; 0 before the first.
     bool has_peer_write = false;     // Before `last_inode_version`.
     bool has_unknown_blocks = false;
+    std::vector<WrittenBlocks> flushed_entries;
+    std::optional<FlushedName> flushed_name;
   };
 
   const State& GetState() const { return state_; }
@@ -55,17 +68,31 @@ class UnflushedBlocks {
   void AddInode(const cluster::ClusterMap& map, BlockNumber inode) {
     Add(map, {inode, inode, map.epoch, {0, 1}, 0, BlockKind::kInode});
   }
-  // Any block of the file, and its name, may be unflushed since any epoch. See RestoreMovedData.
+  // Any block of the file, and its name, may count as flushed since any epoch. See
+  // RestoreMovedData.
   void AddUnknownBlocks(BlockNumber inode) {
-    state_.entries.push_back({inode, inode, /*epoch=*/0, {0, 1}, 0, BlockKind::kInode});
+    state_.flushed_entries.push_back({inode, inode, /*epoch=*/0, {0, 1}, 0, BlockKind::kInode});
     state_.has_unknown_blocks = true;
   }
+  bool NeedsUnknownBlockCheck(Epoch epoch) const {
+    return state_.has_unknown_blocks && epoch != redundant_epoch_;
+  }
+  // No group lacks redundancy in `epoch`.
+  void RecordRedundantEpoch(Epoch epoch) { redundant_epoch_ = epoch; }
   // Call once every block of the file has been added.
   void ClearUnknownBlocks() { state_.has_unknown_blocks = false; }
   // Call for each run of bytes in a block of BlockKind::kData.
   void AddDataRange(ByteRange added);
   void Erase(const WrittenBlocks& blocks) { std::erase(state_.entries, blocks); }
   void Clear() { state_ = {}; }
+  // A requested flush has left all blocks on two machines.
+  void MarkFlushed(const cluster::ClusterMap& map);
+  // Makes the flushed blocks that lack redundancy unflushed.
+  void RestoreFlushedBlocks(const cluster::ClusterMap& map);
+  void SetFlushedName(FlushedName name) { state_.flushed_name = std::move(name); }
+  // Returns nullopt while no replica can have failed since the name was logged.
+  std::optional<FlushedName> TakeFlushedName(Epoch current_epoch);
+  void ForgetFlushedBlocks();
   // Call whenever this node logs the file's inode, which replaces `previous_version` of its block.
   void RecordInodeWrite(Version previous_version, Version version);
 
@@ -83,6 +110,7 @@ class UnflushedBlocks {
 
  private:
   State state_;
+  Epoch redundant_epoch_ = 0;
 };
 
 }  // namespace wutong::fs

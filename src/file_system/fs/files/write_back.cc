@@ -257,18 +257,22 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
       co_await session_.log.WaitUntilDurable(sequence);
     }
     if (kind == FlushKind::kInternal) break;
+    const cluster::ClusterMap& map = session_.membership.GetMap();
+    file.unflushed_blocks.RestoreFlushedBlocks(map);
+    if (pinned == nullptr && !has_checked_name) RestoreFlushedName(map, file);
     Result<> result;
     if (pinned == nullptr && file.unflushed_name && !file.unflushed_name->is_dropped &&
         !std::exchange(has_checked_name, true)) {
       result = co_await RestoreNameRedundancy(session_, file);
-      if (kind == FlushKind::kRequested) file.unflushed_name.reset();
+      if (kind == FlushKind::kRequested) MarkNameFlushed(file);
     } else if (!std::exchange(has_checked_moves, true)) {
       result = co_await RestoreMovedData(session_, file, pinned);
-    } else if (!file.unflushed_blocks.ListWithoutRedundancy(session_.membership.GetMap()).empty()) {
+    } else if (!file.unflushed_blocks.ListWithoutRedundancy(map).empty()) {
       result = co_await RestoreRedundancy(session_, file, pinned);
     } else {
       if (kind == FlushKind::kRequested && sequence == file.last_sequence) {
-        file.unflushed_blocks.Clear();
+        file.unflushed_blocks.MarkFlushed(map);
+        if (pinned != nullptr) file.unflushed_blocks.ForgetFlushedBlocks();  // A synchronous write.
       }
       break;
     }
@@ -287,7 +291,10 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
 
 Task<Result<>> WriteBack::FlushAll(FlushKind kind) {
   std::vector<std::shared_ptr<OpenFile>> files = session_.open_files.ListFiles();
-  std::erase_if(files, [this](const auto& file) {
+  std::erase_if(files, [this, kind](const auto& file) {
+    if (kind == FlushKind::kCollective) {
+      file->unflushed_blocks.RestoreFlushedBlocks(session_.membership.GetMap());
+    }
     if (IsRevalidating(file->inode)) return false;
     return (!file->NeedsFlush() && file->CheckNoDroppedChanges()) ||
            file->fence_state != FenceState::kCurrent;

@@ -9,7 +9,7 @@
 namespace wutong::fs {
 
 enum class FlushKind : uint8_t {
-  // By a call on the file. It checks the redundancy of the blocks written since the previous one.
+  // By a call on the file. It checks the redundancy of the file's UnflushedBlocks.
   kRequested,
   // By a call that covers many files, which the kernel's periodic write-back also makes. It checks
   // the same blocks, and the next requested flush checks them again.

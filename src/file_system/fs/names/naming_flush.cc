@@ -22,6 +22,7 @@ Task<Result<bool>> NamingFlush::FlushFile(NameLocks& names, CachedInode& cached)
   if (file) CO_TRY(file->CheckNoDroppedChanges());  // Its error names the cause.
   CO_TRY(session_.lost_writes.CheckNoLoss(cached));
   if (!file) co_return true;
+  file->unflushed_blocks.RestoreFlushedBlocks(session_.membership.GetMap());
   const bool needs_flush = file->NeedsFlush() && flushed_inodes_.insert(file->inode).second;
   if (needs_flush) {
     names.Unlock();

@@ -63,8 +63,9 @@ InodePointer CacheCoordinator::GetRecord(FuseNodeId node, Presence presence) {
     }
   }
   return policy_.inodes.CreateRecord(
-      node, presence == Presence::kUnknown ? large_files_.contains(node) || kernel_.HasInode(node)
-                                           : presence == Presence::kPresent);
+      node, presence == Presence::kUnknown
+                ? policy_.large_files.ContainsFile(node) || kernel_.HasInode(node)
+                : presence == Presence::kPresent);
 }
 
 void CacheCoordinator::ObserveNaming(const fs::Attributes& attributes) {
@@ -84,7 +85,7 @@ void CacheCoordinator::ObserveNaming(const fs::Attributes& attributes) {
 void CacheCoordinator::RecordForget(FuseNodeId node, uint64_t lookup_count) {
   policy_.nodes.RecordForget(node, lookup_count);
   InodePointer record = policy_.inodes.FindRecord(node);
-  if (!record || record->lookup_count <= lookup_count) large_files_.erase(node);
+  if (!record || record->lookup_count <= lookup_count) policy_.large_files.RemoveFile(node);
   if (!record) return;
   record->lookup_count -= std::min(record->lookup_count, lookup_count);
   // A directory's count includes the replies that preceded its record, which this may be for.
@@ -102,7 +103,7 @@ bool CacheCoordinator::MayHaveManyPages(const InodeRecord& record) {
 }
 
 void CacheCoordinator::ReleaseLargeFile(FuseNodeId node, uint64_t unique) {
-  large_files_.insert(node);
+  policy_.large_files.AddFile(node);
   // Until the reply, the kernel cannot be evicting the inode.
   if (const InodePointer record = policy_.inodes.FindRecord(node); record->has_file_timeout) {
     InvalidateAttributes(record);
@@ -146,7 +147,7 @@ void CacheCoordinator::InvalidateAttributes(const InodePointer& record) {
   if (!record->grant_time) return;
   policy_.inodes.RecordInvalidation(*record);
   if (!std::exchange(record->has_file_timeout, false) && record->GetHandleCount() == 0 &&
-      large_files_.contains(record->GetNode())) {
+      policy_.large_files.ContainsFile(record->GetNode())) {
     tasks_.Spawn(InvalidateLargeFile(record));
   } else if (!TryInvalidateAttributes(*record)) {
     tasks_.Spawn(RepeatInvalidation(record));
@@ -226,7 +227,7 @@ bool CacheCoordinator::AdmitFileTimeout(InodeRecord& record, const fs::Attribute
                                     ++record.unchanged_request_count > kMinUnchangedRequestCount;
     if (!is_quiet) return false;
     record.RecordUnknownReaders();
-  } else if (large_files_.contains(record.GetNode())) {
+  } else if (policy_.large_files.ContainsFile(record.GetNode())) {
     return false;  // The event loop's invalidation could wait for the eviction of its pages.
   }
   record.has_file_timeout = true;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
 #include "fuse/kernel_connection.h"
@@ -113,10 +112,9 @@ class CacheCoordinator {
   std::multiset<uint64_t> suspect_entry_times_;  // Of the expiries of present entries in progress.
   std::set<FuseNodeId> revoked_files_;           // Of SynchronizeAfterDelay.
   std::map<FuseNodeId, std::shared_ptr<Event>> refresh_completions_;  // Of RefreshAttributes.
-  boost::unordered_flat_set<FuseNodeId> large_files_;  // Of ReleaseLargeFile, until FORGET.
-  std::multiset<ThreadId> waiting_threads_;            // For a record's mutex.
-  std::optional<TimePoint> reader_scan_time_;          // The start of the latest.
-  std::vector<ThreadId> possible_readers_;             // Its result.
+  std::multiset<ThreadId> waiting_threads_;                           // For a record's mutex.
+  std::optional<TimePoint> reader_scan_time_;                         // The start of the latest.
+  std::vector<ThreadId> possible_readers_;                            // Its result.
   Semaphore reader_scan_mutex_;
   Condition has_work_;
   Condition invalidation_ended_;

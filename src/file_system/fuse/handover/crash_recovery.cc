@@ -53,6 +53,9 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
                                 .is_direct = handle.is_direct,
                                 .is_program = handle.is_program});
   }
+  for (const LargeFileRecord& file : memory.large_files.ListRecords()) {
+    saved.large_files.push_back(FuseNodeId{file.key});
+  }
   for (const HolderRecord& holder : memory.holders.ListRecords()) {
     saved.held_locks.push_back({holder.key - 1, holder.handle, holder.owner});
   }
@@ -102,6 +105,9 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
   for (const fs::InodeNumber inode : lost_inodes) (*saved.pending_losses)[inode] = {};
   for (auto& [inode, file] : files) {
     file.inode = inode;
+    // The close of a writer that continues must check the blocks that it has written so far.
+    file.unflushed_blocks.has_unknown_blocks =
+        std::ranges::any_of(file.handles, &fs::SavedHandle::is_writable);
     // The next fsync(2) of each of these handles reports the loss.
     if (changed_inodes.contains(inode)) {
       file.failure_count = file.last_drop_number = file.reported_drop_number = 1;
@@ -143,6 +149,7 @@ void LockHolders::RecoverLostLocks(const SavedHandlers& saved,
 void RequestDispatcher::RecoverState(const SavedHandlers& saved,
                                      std::unique_ptr<LockHolderStore> store, uint64_t device) {
   context_.policy.nodes.RestoreState(saved.node_ids);
+  for (const FuseNodeId node : saved.large_files) context_.policy.large_files.AddFile(node);
   context_.shared_memory_files.RestoreState(saved.shared_memory_files);
   std::set<fs::InodeNumber> inodes;
   std::set<fs::InodeNumber> failed_mapper_inodes;

@@ -68,6 +68,13 @@ struct NodeRecord {
   bool was_retired_unused = false;
 };
 
+// A file of LargeFileSet.
+struct LargeFileRecord {
+  static constexpr size_t kCapacity = size_t{1} << 20;
+
+  uint64_t key = 0;  // The node id.
+};
+
 // A file of SharedMemoryFiles.
 struct SharedMemoryRecord {
   static constexpr size_t kCapacity = size_t{1} << 20;
@@ -114,6 +121,7 @@ struct CrashMemory {
   SharedSlots<NodeRecord> nodes;
   SharedSlots<SharedMemoryRecord> shared_memory_files;
   SharedSlots<HolderRecord> holders;
+  SharedSlots<LargeFileRecord> large_files;
   std::array<PageWaitRecord, PageWaitRecord::kCapacity> page_waits;
 };
 
@@ -126,7 +134,8 @@ struct CrashState {
             SharedTable(memory->flushed_files),
             SharedTable(memory->nodes),
             SharedTable(memory->shared_memory_files),
-            SharedTable(memory->holders)};
+            SharedTable(memory->holders),
+            SharedTable(memory->large_files)};
   }
 
   std::shared_ptr<CrashMemory> memory;
@@ -136,6 +145,7 @@ struct CrashState {
   SharedTable<NodeRecord> nodes;
   SharedTable<SharedMemoryRecord> shared_memory_files;
   SharedTable<HolderRecord> holders;
+  SharedTable<LargeFileRecord> large_files;
 };
 
 }  // namespace wutong::fuse

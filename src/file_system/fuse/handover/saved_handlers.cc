@@ -234,6 +234,8 @@ SavedHandlers RequestDispatcher::SaveState() {
     inode.was_written_back = record->was_written_back;
     inode.was_locked_exclusively = record->was_locked_exclusively;
   }
+  saved.large_files = context_.policy.large_files.ListFiles();
+  saved.has_unreported_crash = has_unreported_crash_;
   holders_.SaveState(saved);
   context_.unlinked_inodes.SaveState(saved);
   return saved;
@@ -242,6 +244,7 @@ SavedHandlers RequestDispatcher::SaveState() {
 void RequestDispatcher::RestoreState(const SavedHandlers& saved,
                                      std::unique_ptr<LockHolderStore> store, uint64_t device) {
   context_.policy.nodes.RestoreState(saved.node_ids);
+  for (const FuseNodeId node : saved.large_files) context_.policy.large_files.AddFile(node);
   context_.policy.lookups.RestoreThreads(saved.threads, context_.loop.GetTime());
   context_.shared_memory_files.RestoreState(saved.shared_memory_files);
   for (const SavedOpenFile& file : saved.open_files) handles_.RestoreHandle(file);
@@ -251,6 +254,7 @@ void RequestDispatcher::RestoreState(const SavedHandlers& saved,
   }
   holders_.RestoreState(saved, std::move(store), device);
   context_.unlinked_inodes.RestoreState(saved);
+  has_unreported_crash_ = saved.has_unreported_crash;
   for (const SavedInode& inode : saved.inodes) {
     const InodePointer record = context_.policy.inodes.FindRecord(inode.node);
     record->RestoreState(inode);

@@ -159,6 +159,8 @@ struct SavedLockNames {
 };
 
 struct SavedHandlers {
+  static constexpr size_t kBaseFieldCount = 10;
+
   SavedNodeIds node_ids;
   std::vector<SavedThread> threads;
   std::vector<SavedSharedMemoryFile> shared_memory_files;
@@ -169,6 +171,8 @@ struct SavedHandlers {
   std::vector<SavedLostLock> lost_locks;
   SavedLockNames lock_names;
   std::map<FuseNodeId, std::optional<fs::HandleId>> unlinked_inodes;
+  std::vector<FuseNodeId> large_files;
+  bool has_unreported_crash = false;
 };
 
 }  // namespace wutong::fuse

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/policy/entry_table.h"
+#include "fuse/policy/large_file_set.h"
 #include "fuse/policy/lookup_policy.h"
 
 namespace wutong::fuse {
@@ -11,6 +12,7 @@ struct CachePolicy {
   NodeIdTable nodes;
   InodeTable inodes{/*max_record_count=*/32768};
   EntryTable entries{/*max_entry_count=*/32768};
+  LargeFileSet large_files;
   LookupPolicy lookups{nodes, inodes};
 };
 
