@@ -121,7 +121,7 @@ Task<Result<>> GroupCounter::CountLeaf(store::BlockStore& store, BlockRange rang
   }
 
   for (const Row& row : leaf.rows) {
-    const bool is_marked = row.tag.retag_version != 0;
+    const bool is_marked = row.tag.is_marked;
     if (row.tag.id != 0) leaf.totals.sums[row.tag.id] += {row.byte_count, 1, is_marked};
     if (is_marked || row.tag.is_root) leaf.totals.directories[row.number] = row.tag;
   }
@@ -144,7 +144,7 @@ Task<Result<>> GroupCounter::ReadRows(std::span<Row> rows) {
       const auto row = std::ranges::lower_bound(rows, block.range.first, {}, &Row::number);
       const std::optional<fs::Inode> inode = DecodeLinkedInode(block).value_or(std::nullopt);
       if (!inode || row == rows.end() || row->number != block.range.first) continue;
-      row->tag = inode->quota;
+      row->tag = {inode->quota.id, inode->quota.retag_version != 0, inode->quota.is_root};
       row->byte_count = ComputeAllocatedBytes(*inode);
     }
     range = scan.page.remainder;

@@ -15,10 +15,16 @@ namespace wutong::usage {
 // also by a deletion whose tombstone is gone, so an update takes a time that follows the changes.
 class GroupCounter {
  public:
+  // The part of an fs::QuotaTag that a count needs.
+  struct Tag {
+    QuotaId id = 0;
+    bool is_marked = false;
+    bool is_root = false;
+  };
   struct Totals {
     QuotaSums sums;
     // The directories that are marked, or have or had a quota of their own.
-    std::map<fs::InodeNumber, fs::QuotaTag> directories;
+    std::map<fs::InodeNumber, Tag> directories;
 
     void Add(const Totals& other);
   };
@@ -37,7 +43,7 @@ class GroupCounter {
   struct Row {
     BlockNumber number = 0;
     Version version = 0;
-    fs::QuotaTag tag;
+    Tag tag;
     uint64_t byte_count = 0;
   };
   // A leaf of the store's digest tree.

@@ -50,7 +50,7 @@ Task<> NodeCounter::CountGroup(GroupId id, std::shared_ptr<Group> group) {
   std::vector<fs::InodeNumber> outdated;
   for (const auto& [number, tag] : totals->directories) {
     if (tag.is_root) group->tagged_quotas.insert(tag.id);
-    if (tag.retag_version != 0 || map.quotas.GetActiveId(tag.id) == 0) outdated.push_back(number);
+    if (tag.is_marked || map.quotas.GetActiveId(tag.id) == 0) outdated.push_back(number);
   }
   for (const auto& [quota, record] : map.quotas.records) {
     if (GetGroupId(record.directory) == id && !group->tagged_quotas.contains(quota)) {

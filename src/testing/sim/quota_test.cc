@@ -204,6 +204,88 @@ TEST(QuotaTest, RenameOfALinkOutsideEveryQuotaChangesNothing) {
   EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
 }
 
+TEST(QuotaTest, FileCountsUntilItsLastLinkLeavesTheQuota) {
+  for (const bool is_quota_set_first : {true, false}) {
+    QuotaFarm farm;
+    for (const char* path : {"/show", "/show/v1"}) farm.MakeTree(path, 0);
+    for (const char* path : {"/show/v2", "/archive"}) farm.MakeTree(path, 0, 0);
+    if (is_quota_set_first) farm.SetQuota("/show", kGiB);
+    farm.RunFor(kMaxLag);
+    farm.Call(1, &PathClient::Link, "/show/v1/1", "/show/v2/1");
+    farm.Call(1, &PathClient::Link, "/show/v1/2", "/show/link");
+    farm.Call(1, &PathClient::Link, "/show/2", "/archive/2");
+    farm.SetQuota("/show", kGiB);
+    farm.RunFor(kMaxLag);
+    farm.Move("/show/v2", "/v2");
+    farm.Move("/show/link", "/link");
+    EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+    for (const char* path : {"/v2/1", "/link", "/show/2"}) farm.Call(1, &PathClient::Unlink, path);
+    EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+  }
+}
+
+TEST(QuotaTest, FileReturnsToTheQuotaOfItsRemainingLink) {
+  QuotaFarm farm;
+  for (const char* path : {"/first", "/second"}) {
+    farm.MakeTree(path, 0);
+    farm.SetQuota(path, kGiB);
+  }
+  farm.RunFor(kMaxLag);
+  farm.Call(1, &PathClient::Link, "/first/2", "/second/link");
+  EXPECT_TRUE(farm.IsCountRight("/second"));
+  farm.Move("/second/1", "/second/link");
+  EXPECT_TRUE(farm.IsCountRight("/first"));
+  EXPECT_TRUE(farm.IsCountRight("/second"));
+}
+
+TEST(QuotaTest, FileWithTooManyLinksToListStaysCounted) {
+  QuotaFarm farm;
+  for (const char* path : {"/show", "/show/links"}) farm.MakeTree(path, 0);
+  farm.SetQuota("/show", kGiB);
+  for (int i = 0; i < 300; ++i) {
+    farm.Call(1, &PathClient::Link, "/show/2", fmt::format("/show/links/link{}", i));
+  }
+  farm.RunFor(kMaxLag);
+  farm.Move("/show/links", "/links");
+  EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+}
+
+class QuotaLinkTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(QuotaLinkTest, UsageEqualsAWalkAfterLinksChangeDuringRetagging) {
+  QuotaFarm farm({.seed = GetParam()});
+  Random random(GetParam());
+  for (const char* path : {"/show", "/free"}) farm.MakeTree(path, 1, 8);
+  farm.SetQuota("/show", kGiB);
+  const auto choose_directory = [&] {
+    return fmt::format("/{}/d{}", random.GenerateIndex(2) == 0 ? "show" : "free",
+                       random.GenerateIndex(2));
+  };
+  const auto choose_name = [&] {
+    const std::string directory = choose_directory();
+    return fmt::format("{}/{}", directory, random.GenerateIndex(24));
+  };
+  for (int round = 0; round < 4; ++round) {
+    for (int step = 0; step < 40; ++step) {
+      const size_t index = random.GenerateIndex(farm.GetNodeCount());
+      const std::array names{choose_name(), choose_name(), choose_name(), choose_name()};
+      const std::array directories{choose_directory(), choose_directory()};
+      farm.StartCall(index, &PathClient::Link, names[0], names[1]);
+      if (step % 3 == 0) farm.StartCall(index, &PathClient::Unlink, names[2]);
+      if (step % 3 == 1)
+        farm.StartCall(index, &PathClient::Rename, names[2], names[3], fs::RenameMode::kReplace);
+      if (step % 8 == 0)
+        farm.StartCall(index, &PathClient::Rename, directories[0], directories[1],
+                       fs::RenameMode::kExchange);
+      farm.RunFor(random.GenerateIndex(10) == 0 ? 4s : Duration(1ms));
+    }
+    EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show")) << round;
+  }
+  farm.ExpectClean();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, QuotaLinkTest, testing::Range<uint64_t>(1, 5));
+
 TEST(QuotaTest, NewQuotasDoNotKeepAnotherExceeded) {
   QuotaFarm farm;
   farm.MakeTree("/show", 0);

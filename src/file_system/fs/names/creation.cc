@@ -100,6 +100,7 @@ class NameInsertion {
     child.exists = true;
     child.last_parent = parent_;
     child.last_name = name_;
+    TagNewLink(session_, child.inode, {parent_, name_, GetLocked(parent_).GetInode()});
     child.inode.parent = parent_;
     child.inode.name = name_;
     if (child.inode.IsDirectory()) {
@@ -107,7 +108,6 @@ class NameInsertion {
       session_.names.Insert(child.number, {parent_, name_});
     }
     UpdateExclusion(child, GetLocked(parent_).GetInode());
-    TagNewLink(session_, child.inode, GetLocked(parent_).GetInode());
     Change change(session_);
     change.PutInode(child);
     names_.SetEntry(change, 0, child.number, child.inode.status.mode & S_IFMT);

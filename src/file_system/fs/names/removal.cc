@@ -4,6 +4,7 @@
 #include "fs/files/orphan_reclaimer.h"
 #include "fs/names/directory.h"
 #include "fs/names/name_locks.h"
+#include "fs/quotas/quota_rules.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fs {
@@ -67,6 +68,7 @@ bool HasSpaceToDropLink(Session& session, const CachedInode& child) {
 void DropLink(Session& session, Change& change, CachedInode& child, InodeNumber parent,
               std::string_view name) {
   change.PreserveInode(child);
+  UntagLink(session, child.inode, parent, name);
   if (child.inode.status.link_count > 1 && child.inode.parent == parent &&
       child.inode.name == name) {
     child.inode.parent = 0;

@@ -93,11 +93,13 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
   Change change(session);
   const Inode& source_parent = names.GetLocked(request.source_parent).GetInode();
   const Inode& target_parent = names.GetLocked(request.target_parent).GetInode();
+  const LinkName source_link{request.source_parent, request.source_name, source_parent};
+  const LinkName target_link{request.target_parent, request.target_name, target_parent};
   if (request.mode == RenameMode::kExchange) {
     names.SetEntry(change, kSource, target->number, target->inode.status.mode & S_IFMT);
     UpdateExclusion(*target, source_parent);
     ExcludeMovedFile(session.membership.GetMap(), change, *target, source_parent);
-    TagMovedLink(session, target->inode, target_parent, source_parent);
+    TagMovedLink(session, target->inode, target_link, source_link);
     MoveInode(session, change, *target, request.source_parent, request.source_name);
   } else {
     names.SetEntry(change, kSource, 0);
@@ -108,7 +110,7 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
   names.SetEntry(change, kTarget, source.number, source.inode.status.mode & S_IFMT);
   UpdateExclusion(source, target_parent);
   ExcludeMovedFile(session.membership.GetMap(), change, source, target_parent);
-  TagMovedLink(session, source.inode, source_parent, target_parent);
+  TagMovedLink(session, source.inode, source_link, target_link);
   MoveInode(session, change, source, request.target_parent, request.target_name);
   return change.Commit();
 }

@@ -6,6 +6,7 @@
 #include "fs/change.h"
 #include "fs/names/directory_times.h"
 #include "fs/names/listing.h"
+#include "fs/names/name_locks.h"
 #include "fs/quotas/quota_rules.h"
 #include "fs/snapshots/block_history.h"
 #include "runtime/combinators.h"
@@ -42,15 +43,30 @@ Task<Result<>> ChangeTag(Session& session, CachedInode& cached, auto edit) {
   co_return {};
 }
 
-// Whether the directory `parent`, which has listed `child`, decides its quota.
-bool IsDecidingParent(const Session& session, const Inode& child, InodeNumber parent) {
-  return child.parent == parent || child.parent == 0 ||
-         (child.status.link_count > 1 && !child.IsDirectory() &&
-          session.membership.GetMap().quotas.GetActiveId(child.quota.id) == 0);
+// The inode of such a file does not tell whether the listed `name` still refers to it.
+Task<Result<>> RetagLinkedFile(Session& session, InodeNumber parent, std::string name,
+                               InodeNumber file) {
+  NameLocks names(session, {{.parent = parent, .name = name, .locks_child = true}});
+  const Result<> result = co_await names.Acquire();
+  if (!result && result.error().posix_errno == ENOENT) co_return {};
+  CO_TRY(result);
+  const auto has_entry = [&] {
+    return names.GetEntry(0) != nullptr && names.GetEntry(0)->inode == file;
+  };
+  if (!has_entry()) co_return {};
+  const LockedInode& locked = names.GetLocked(file);
+  co_return co_await ChangeTag(session, *locked.cached, [&] {
+    if (!has_entry()) return false;
+    std::optional<QuotaTag> tag = ComputeLinkRetagging(
+        session, locked.GetInode(), {parent, name, names.GetLocked(parent).GetInode()});
+    if (tag) locked.GetInode().quota = std::move(*tag);
+    return tag.has_value();
+  });
 }
 
-// Returns whether `child` is now a marked directory.
-Task<Result<bool>> RetagEntry(Session& session, InodeNumber parent, InodeNumber child) {
+// Returns whether `child` is now a marked directory. A directory needs no `name`.
+Task<Result<bool>> RetagEntry(Session& session, InodeNumber parent, InodeNumber child,
+                              std::string name = {}) {
   CO_TRY(co_await WaitForCapacity(session, child));
   const bool was_cached = session.inodes.Find(child) != nullptr;
   // The parent's tag must not change meanwhile, or this could undo the work for its later one.
@@ -61,16 +77,25 @@ Task<Result<bool>> RetagEntry(Session& session, InodeNumber parent, InodeNumber 
   }
   if (!was_cached) session.idle_locks.Push(child);
   Inode& inode = locked[child].GetInode();
+  bool needs_name_lock = false;
   CO_TRY(co_await ChangeTag(session, *locked[child].cached, [&] {
     const Inode& directory = locked[parent].GetInode();
-    if (!IsLinked(locked[parent]) || !IsDecidingParent(session, inode, parent) ||
+    if (!IsLinked(locked[parent])) return false;
+    if (!inode.IsDirectory() && !HasOnlyOwnEntry(inode)) {
+      needs_name_lock = ComputeLinkRetagging(session, inode, {parent, name, directory}).has_value();
+      return false;
+    }
+    if ((inode.parent != parent && inode.parent != 0) ||
         !NeedsRetagging(session, inode, directory)) {
       return false;
     }
     InheritQuota(session, inode, directory);
     return true;
   }));
-  co_return inode.quota.retag_version != 0;
+  if (!needs_name_lock) co_return inode.quota.retag_version != 0;
+  locked.clear();
+  CO_TRY(co_await RetagLinkedFile(session, parent, std::move(name), child));
+  co_return false;
 }
 
 // Follows the addition or the removal of the directory's own quota.
@@ -114,7 +139,7 @@ Task<Result<>> RetagEntries(Session& session, InodeNumber directory) {
     for (const DirectoryEntry& entry : entries) {
       if (entry.name == "." || entry.name == "..") continue;
       children.push_back(entry.inode);
-      tasks.push_back(RetagEntry(session, directory, entry.inode));
+      tasks.push_back(RetagEntry(session, directory, entry.inode, entry.name));
     }
     const std::vector<Result<bool>> results = co_await WhenAll(std::move(tasks));
     std::vector<InodeNumber> marked_directories;
