@@ -35,3 +35,7 @@ and a database whose writer died between a write and its `fsync` gives the next 
 - Removing the mark with every commit that empties the buffer would make a stream wait after each upload. Uploads leave it, and it expires with the 2 s of dirty data.
 - A drop after a fence must not mark the file of a peer's rerun. Each pending loss has the `data_version` that its writes followed, and a later truncation to size 0 cancels it.
 - The wait made two rules of the simulation look unnecessary, because it hid them from their scenarios. Those now start with a marked file, or observe the size before the wait.
+- A write to each of 15,000 open files, on a disk that takes 8 ms, no longer ended within the 60 s of `leads_many_dirty_files_exceed_5s`. Such a sequence now marks up to 128 following files in one record. In another order, each write still waits.
+- A peer's SQLite failed with "disk I/O error" after a writer's fence (`known_k1_sqlite_rollback_truncates_database`), which no earlier release did. Its rollback relies on nothing that was not synced,
+  so an `fsync` under SQLite's locks neither reports nor consumes the loss (`test_sqlite_on_peer_recovers_without_error`). Writing those files through would need no exemption, but one record per page. Other databases get the one `EIO`.
+- The mark that a resumed writer restored had no version, so its file stayed listed after a peer's rerun (`appends_rewritten_frame_stays_interrupted`).

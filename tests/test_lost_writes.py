@@ -1,8 +1,10 @@
 """A file whose accepted writes were dropped gets no new name, fails an fsync, and is listed."""
 
+import contextlib
 import errno
 import json
 import os
+import sqlite3
 
 import pytest
 
@@ -93,6 +95,25 @@ def test_operator_releases_one_file(cluster):
     check_no_new_name(peer / "second")
     assert list_lost_paths(peer) == {"/second"}
     assert "accepted" not in run_wutong("interrupted", peer).stdout
+
+
+@pytest.mark.parametrize("journal_mode", ["DELETE", "WAL"])
+def test_sqlite_on_peer_recovers_without_error(cluster, journal_mode):
+    """The transaction exceeds SQLite's cache, so it has written pages without an fsync."""
+    peer, _, mount = cluster.mounts
+    (peer / "jobs.db").touch()
+    script = (f"PRAGMA journal_mode={journal_mode}; PRAGMA cache_size=10; CREATE TABLE jobs(data);"
+              "BEGIN;" + "INSERT INTO jobs VALUES(zeroblob(10000));" * 20)
+    with RemoteInterpreter(mount / "jobs.db", "rb") as writer:
+        assert writer.evaluate_expression(
+            "(database := __import__('sqlite3').connect(path, isolation_level=None))"
+            f".executescript({script!r}) and None") == "None"
+        cluster.kill_nodes(2)
+    database = sqlite3.connect(peer / "jobs.db", timeout=60, isolation_level=None)
+    with contextlib.closing(database):
+        database.execute("INSERT INTO jobs VALUES('peer')")
+        assert database.execute("SELECT data FROM jobs").fetchall() == [("peer",)]
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
 @pytest.mark.parametrize("is_node_down", [True, False])

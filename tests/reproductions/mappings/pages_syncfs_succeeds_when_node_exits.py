@@ -21,8 +21,8 @@ SIZE = 100_000
 def check_syncfs(cluster):
     writer = Program(path=cluster.mounts[3] / "log")
     writer.run_source("descriptor = os.open(path, os.O_CREAT | os.O_WRONLY); os.fsync(descriptor)")
+    writer.run_source(f"os.write(descriptor, b'x' * {SIZE})")
     with cluster.keep_nodes_paused(0, 1, 2):
-        writer.run_source(f"os.write(descriptor, b'x' * {SIZE})")
         caller = subprocess.Popen(["sync", "-f", cluster.mounts[3] / "log"])
         time.sleep(0.5)
         if not IS_CONTROL:

@@ -3,6 +3,8 @@
 #include "base/posix_errno.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/change.h"
+#include "fs/files/mark_prefetch.h"
+#include "fs/files/sqlite_files.h"
 #include "fs/path_description.h"
 
 namespace wutong::fs {
@@ -42,6 +44,7 @@ Task<LostWrites::MarkPin> LostWrites::PinDurableMark(CachedInode& cached, OpenFi
   ++file.mark_pin_count;
   MarkPin pin(&file);
   if (!HasCurrentMark(cached, file)) {
+    PrefetchBufferMarks(session_, file.writable_handles.rbegin()->first);
     Change change(session_);
     AddBufferMark(change, cached, file);
     file.known_data_version = cached.inode.data_version;
@@ -121,7 +124,12 @@ Task<Result<bool>> LostWrites::ReportLoss(InodeNumber inode) {
   if (!locked && GetPosixErrno(locked.error()) == ESTALE) co_return false;
   if (!locked) co_return std::unexpected(locked.error());
   if (!HasUnreportedLoss(*locked->cached)) co_return false;
+  const InodeNumber parent = locked->GetInode().parent;
+  std::string name = locked->GetInode().name;
   locked = LockedInode();
+  // SQLite's next user undoes the writes of a failed one, and relies on none that was not synced.
+  // The loss stays unreported for other programs.
+  if (co_await IsLockedBySqlite(session_, inode, parent, std::move(name))) co_return false;
   co_await session_.log.WaitForCapacity();
   locked = co_await LockInodeForWrite(session_, inode);
   if (locked && HasUnreportedLoss(*locked->cached)) {

@@ -202,6 +202,7 @@ Task<> WriteMarks::WithdrawResumedFiles() {
         continue;
       }
       file->is_synced = path.ends_with(kSyncedSuffix);
+      file->known_data_version = record->max_data_version;  // For RecordInterruption.
       RestoreMark(*file);
       co_await YieldIfOverdue();
     }

@@ -1,0 +1,35 @@
+#include "fs/files/sqlite_files.h"
+
+#include <algorithm>
+
+#include "fs/names/lookup.h"
+
+namespace wutong::fs {
+namespace {
+
+// The lock-byte page of SQLite's file format.
+constexpr uint64_t kFirstLockByte = kGiB;
+constexpr uint64_t kLockByteCount = 512;
+
+bool HasSqliteLock(const Session& session, InodeNumber number) {
+  if (!session.file_locks.IsInUse(number)) return false;
+  const auto is_sqlite_lock = [](const file_lock::SavedLocks::Lock& lock) {
+    return lock.range.first >= kFirstLockByte && lock.range.last < kFirstLockByte + kLockByteCount;
+  };
+  return std::ranges::any_of(session.file_locks.SaveLocks(), [&](const auto& file) {
+    return file.inode == number && std::ranges::any_of(file.locks, is_sqlite_lock);
+  });
+}
+
+}  // namespace
+
+Task<bool> IsLockedBySqlite(Session& session, InodeNumber number, InodeNumber parent,
+                            std::string name) {
+  if (HasSqliteLock(session, number)) co_return true;
+  if (parent == 0 || !(name.ends_with("-journal") || name.ends_with("-wal"))) co_return false;
+  name.resize(name.rfind('-'));
+  const Result<Entry> database = co_await LookUpName(session, parent, name);
+  co_return database&& HasSqliteLock(session, database->attributes.inode);
+}
+
+}  // namespace wutong::fs
