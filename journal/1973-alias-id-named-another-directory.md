@@ -8,6 +8,8 @@
 
 **Rejected.** Mirroring the count covers a crash, but not a reboot. A generation in the reply would make the kernel discard the aliases that it got from the previous release, and the node opens its own inodes with generation 0.
 
+**Regression.** I first dropped the count at a crash. An independent test then returned the node to release 0.3.0, which has no check for collisions, and `rm` deleted another directory's frame. A restored table now raises the count above its live aliases.
+
 **Cost.** None. Such a handle still gives `ESTALE` after an eviction.
 
 **Tests.** `NodeIdTableTest`.

@@ -25,11 +25,15 @@ void NodeIdTable::RestoreState(const SavedNodeIds& saved) {
                        .was_retired_unused = node.was_retired_unused,
                        .handle_count = node.handle_count};
   }
+  alias_count_ = saved.alias_count;
   for (const auto& [inode, aliases] : saved.aliases) {
     aliases_[inode] = aliases;
-    for (const FuseNodeId alias : aliases) inodes_by_alias_[alias] = inode;
+    for (const FuseNodeId alias : aliases) {
+      inodes_by_alias_[alias] = inode;
+      // Release 0.3.0, to which the node can return, takes the next count for an unused id.
+      alias_count_ = std::max(alias_count_, std::to_underlying(alias) ^ kAliasBit);
+    }
   }
-  alias_count_ = saved.alias_count;
   for (const auto& [id, node] : nodes_) MirrorNode(id, node);
 }
 

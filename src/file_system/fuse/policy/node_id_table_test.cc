@@ -28,5 +28,12 @@ TEST(NodeIdTableTest, NewAliasDiffersFromRecoveredOne) {
   EXPECT_NE(table.CreateAlias(kInode), alias);
 }
 
+TEST(NodeIdTableTest, SavedCountCoversRecoveredAliasesOfThePreviousRelease) {
+  constexpr uint64_t kCount = 7;
+  NodeIdTable table;
+  table.RestoreState({.aliases = {{100, {FuseNodeId{(uint64_t{1} << 47) | kCount}}}}});
+  EXPECT_GE(table.SaveState().alias_count, kCount);
+}
+
 }  // namespace
 }  // namespace wutong::fuse
