@@ -10,6 +10,8 @@
 
 **Rejected.** Moving the entries into a hidden subdirectory takes no walk, and covers symbolic links. But after a mistaken `mount_point`, the files there, perhaps the node's own, would seem to be gone. The attribute gives `EPERM` instead.
 
+**Regression.** An independent test gave a `mount_point` above the node's disk, which the node refuses. The reservation had already made the disk immutable, so it failed after the correction. Such a directory is now left alone (`test_reservation_leaves_own_disk_writable`).
+
 **Cost.** Each start opens every entry of the local directory, which is normally empty. A file's other hard links become immutable too.
 
 **What remains.** A symbolic link cannot be immutable, and its target is not ours to change. A job can write through it; the reservation warns and names it.

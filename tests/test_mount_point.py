@@ -124,3 +124,18 @@ def test_reservation_protects_contents_of_local_directory(cluster):
         run_wutong("umount", mount)
     assert (mount / "shots/010/frame").read_text() == "old"
     shutil.rmtree(mount)
+
+
+@requires_root
+def test_reservation_leaves_own_disk_writable(local_directory):
+    mount, config = local_directory / "srv", local_directory / "wutong.toml"
+    mount.mkdir()
+    (mount / "disk").touch()
+    config.write_text(f'mount_point = "{mount}"\ndisk_path = "{mount}/disk"\n'
+                      f'runtime_directory = "{local_directory}/run"\n')
+    try:
+        run_wutong("reserve-mount-point", "--config", config)
+        run_command("umount", "--no-canonicalize", mount)
+        assert get_errno((mount / "disk").write_text, "block") == 0
+    finally:
+        run_command("chattr", "-R", "-i", mount)

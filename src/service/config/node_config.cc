@@ -188,10 +188,7 @@ bool IsLabel(std::string_view text) {
 Result<> CheckPathsOutsideMount(const NodeConfig& config, const host::Path& config_path) {
   if (config.mount_point.empty()) return {};
   const NodeConfig resolved = ResolvePaths(config, config_path);
-  std::vector<host::Path> paths = ListDiskPaths(resolved);
-  paths.insert(paths.end(),
-               {resolved.data_directory, resolved.runtime_directory, resolved.credentials_file});
-  for (const host::Path& path : paths) {
+  for (const host::Path& path : ListOwnPaths(resolved)) {
     if (!host::IsPathWithin(path, resolved.mount_point)) continue;
     return MakeError(ErrorCode::kInvalidArgument,
                      R"(key "mount_point": {:?} must not contain the node's own {:?})",
@@ -381,6 +378,13 @@ Result<NodeConfig> LoadConfig(const host::Path& config_path) {
     config.credentials_file = path;
   }
   return config;
+}
+
+std::vector<host::Path> ListOwnPaths(const NodeConfig& config) {
+  std::vector<host::Path> paths = ListDiskPaths(config);
+  paths.insert(paths.end(),
+               {config.data_directory, config.runtime_directory, config.credentials_file});
+  return paths;
 }
 
 Result<NodeConfig> LoadValidKeys(const host::Path& config_path) {

@@ -91,6 +91,8 @@ Result<NodeConfig> LoadValidKeys(const host::Path& config_path);
 
 // The disks of a configuration whose paths are resolved.
 std::vector<host::Path> ListDiskPaths(const NodeConfig& config);
+// Returns the node's disks, directories and credentials.
+std::vector<host::Path> ListOwnPaths(const NodeConfig& config);
 // Adds the absolute `disk_path` to the file's disks, or removes it. Keeps the lines of other keys.
 Result<> SetDiskInConfigFile(const host::Path& config_path, const host::Path& disk_path,
                              bool is_present);

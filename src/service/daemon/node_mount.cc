@@ -68,8 +68,18 @@ host::Path FindPermanentMountPoint(const config::NodeConfig& config,
   return config.mount_point.empty() ? FindFstabMountPoint(config_path) : config.mount_point;
 }
 
-void ProtectMountPoint(const host::Path& mount_point) {
+void ProtectMountPoint(const config::NodeConfig& config, const host::Path& mount_point) {
   const Result<host::Path> path = CreateMountPoint(mount_point);
+  // The node refuses such a mount point, and needs its files once that has been corrected.
+  for (const host::Path& own_path : config::ListOwnPaths(config)) {
+    std::error_code error;
+    if (host::IsPathWithin(own_path, mount_point) ||
+        (path && host::IsPathWithin(std::filesystem::weakly_canonical(own_path, error), *path))) {
+      Log(LogLevel::kWarning, "{:?} stays writable, because it contains the node's own {:?}",
+          mount_point.native(), own_path.native());
+      return;
+    }
+  }
   const Result<> result =
       path ? SetLocalDirectoryImmutable(*path, true) : std::unexpected(path.error());
   if (result) return;

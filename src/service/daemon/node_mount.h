@@ -16,8 +16,9 @@ namespace wutong::daemon {
 // at boot, or an empty path.
 host::Path FindPermanentMountPoint(const config::NodeConfig& config, const host::Path& config_path);
 
-// Creates the local directory of `mount_point` and makes it immutable. Logs a failure.
-void ProtectMountPoint(const host::Path& mount_point);
+// Creates the local directory of `mount_point` and makes it immutable, unless it contains the
+// node's own files. Logs a failure.
+void ProtectMountPoint(const config::NodeConfig& config, const host::Path& mount_point);
 
 // Unless Wutong is mounted there, puts a dead mount on the node's permanent mount point. No program
 // can then write to the local directory, even if the node fails to start. Fails with kUnavailable

@@ -34,7 +34,7 @@ Result<> MountNode(const host::Path& config_path, const host::Path& mount_point)
   // Only the machine's own node is run by systemd, which unmounts it at shutdown.
   if (config_path == config::kDefaultConfigPath &&
       *path == fuse::ResolveMountPoint(daemon::FindPermanentMountPoint(config, config_path))) {
-    daemon::ProtectMountPoint(*path);
+    daemon::ProtectMountPoint(config, *path);
   }
   return {};
 }
@@ -43,7 +43,7 @@ Result<> ReservePermanentMountPoint(const host::Path& config_path) {
   const config::NodeConfig config = TRY(config::LoadValidKeys(config_path));
   const host::Path mount_point = daemon::FindPermanentMountPoint(config, config_path);
   if (mount_point.empty()) return {};
-  daemon::ProtectMountPoint(mount_point);
+  daemon::ProtectMountPoint(config, mount_point);
   Result<> result = daemon::ReserveMountPoint(config, config_path);
   // Until the parent file system is mounted, the immutable directory is the protection.
   if (!result && result.error().code == ErrorCode::kUnavailable) return {};
