@@ -3,12 +3,12 @@
 #define FUSE_USE_VERSION 35
 #include <fuse3/fuse.h>
 #include <sys/mount.h>
-#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "fuse_linux/connection/device.h"
+#include "fuse_linux/mounts/mount_point.h"
 #include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/procfs/process_status.h"
 #include "fuse_linux/snapshots/snapshot_handlers.h"
@@ -44,18 +44,18 @@ Task<Result<std::string>> HandleWithRetries(SnapshotHandlers& handlers, DeviceMe
 
 // The kernel lets no caller exit before its reply. FUSE_INTERRUPT comes only for the first signal,
 // which need not be fatal.
-Task<> WaitForFatalSignal(uint32_t thread_id) {
+Task<> WaitForFatalSignal(ThreadId thread_id) {
   do {
     co_await Sleep(kSignalPollInterval);
-  } while (
-      !HasFatalSignal(host::ReadWholeFile(fmt::format("/proc/{}/status", thread_id)).value_or("")));
+  } while (!IsThreadBeingKilled(thread_id));
 }
 
 Task<> AnswerRequest(SnapshotHandlers& handlers, int device, DeviceMessage message) {
   const uint64_t unique = message.header.unique;
-  const Result<std::string> reply = (co_await RunUntil(HandleWithRetries(handlers, message),
-                                                       WaitForFatalSignal(message.header.pid)))
-                                        .value_or(MakePosixError(EINTR));
+  const Result<std::string> reply =
+      (co_await RunUntil(HandleWithRetries(handlers, message),
+                         WaitForFatalSignal(ThreadId(message.header.pid))))
+          .value_or(MakePosixError(EINTR));
   if (reply) {
     WriteMessage(device, unique, 0, {{MakeByteSegment(*reply)}});
   } else if (reply.error().code == ErrorCode::kPosix && reply.error().posix_errno != 0) {
@@ -69,9 +69,8 @@ Task<> AnswerRequest(SnapshotHandlers& handlers, int device, DeviceMessage messa
 Result<> DetachDeadMounts(const std::filesystem::path& path) {
   for (;;) {
     const std::vector<HostMount> stack = ReadMountStacks()[path];
-    struct statfs status{};
     if (stack.empty() || stack.back().type != "fuse.wutong-snapshots" ||
-        statfs(path.c_str(), &status) == 0 || errno != ENOTCONN) {
+        !IsConnectionAborted(path)) {
       return {};
     }
     if (umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) != 0)
