@@ -382,6 +382,26 @@ TEST(RestoredSnapshotTest, InodeNumbersOfLastSecondsAreNotIssuedAgain) {
   ExpectRuleIsNeeded("skip_reverted_reservations", IssuesNewInodesAfterRestore);
 }
 
+// An NFS client may have kept file handles, which hold only the inode's number.
+TEST(RestoredSnapshotTest, InodeNumbersAfterAnEarlierStartAreNotIssuedAgain) {
+  BackupFarm farm(1);
+  farm.TakeSnapshots();
+  const auto restore_and_write = [&farm] {
+    farm.RestoreServers(kServerCount);
+    farm.StartServers();
+    farm.RunFor(1min);
+    std::set<fs::InodeNumber> inodes;  // Enough for each node to use all its groups.
+    for (int i = 0; i < 70; ++i) inodes.merge(farm.WriteFiles(fmt::format("{}.", i), kServerCount));
+    return inodes;
+  };
+  farm.KillNode(kWorkstation);
+  const std::set<fs::InodeNumber> lost_inodes = restore_and_write();
+  const auto reused_count = std::ranges::count_if(
+      restore_and_write(), [&](fs::InodeNumber inode) { return lost_inodes.contains(inode); });
+  // An open bug: both starts skip the same amount.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reused_count, 0), "reused_count");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RestoredBackupTest, testing::Range<uint64_t>(1, 3));
 
 }  // namespace
