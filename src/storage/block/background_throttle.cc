@@ -31,9 +31,17 @@ constexpr size_t kWindowSampleCount = 200;
 constexpr Duration kWindowDuration = 500ms;
 // Fewer foreground requests than this in one window are not a load.
 constexpr size_t kLoadSampleCount = 10;
+// Each foreground request limits the concurrency and size of background requests for this long.
+constexpr Duration kActivityLifetime = 1s;
 constexpr Duration kBaselineLifetime = 20s;
 // Disk time that background requests left unused is theirs for this long.
 constexpr Duration kCreditLifetime = 200ms;
+// The first requests after a pause are not behind their share, and wait this long for an idle disk.
+constexpr Duration kInitialIdleTimeout = 50ms;
+// Timers fire late, so overdue requests may make up for this much.
+constexpr Duration kOverdueCredit = 20ms;
+// Lets consecutive requests exceed the minimum share, so that they can make up for delays.
+constexpr size_t kRequestSizeMarginPercent = 125;
 // Requests that were in flight while the disk hung would otherwise stop a resync for minutes.
 constexpr Duration kMaxRequestDelay = 2s;
 
@@ -44,6 +52,8 @@ Duration ComputeTailLatency(std::vector<Duration>& samples) {
   std::ranges::nth_element(samples, samples.end() - count);
   return std::reduce(samples.end() - count, samples.end()) / count;
 }
+
+void UpdateMovingAverage(size_t& average, size_t sample) { average = (average * 7 + sample) / 8; }
 
 }  // namespace
 
@@ -56,6 +66,8 @@ BackgroundThrottle::ForegroundTimer::~ForegroundTimer() {
   const TimePoint now = throttle_.loop_.GetTime();
   throttle_.RecordLatency(throttle_.windows_[std::to_underlying(kind_)], now - start_time_, now);
   throttle_.rate_limiter_.RecordForegroundRequest(byte_count_, start_time_, now);
+  throttle_.activity_expiry_time_ = now + kActivityLifetime;
+  UpdateMovingAverage(throttle_.mean_foreground_bytes_, byte_count_);
   if (--throttle_.foreground_request_count_ == 0) throttle_.foreground_idle_.NotifyAll();
 }
 
@@ -78,6 +90,17 @@ BackgroundThrottle::BackgroundThrottle(EventLoop& loop, bool is_enabled)
   share_metric_ = share_percent_;
 }
 
+int64_t BackgroundThrottle::GetMinSharePercent() const {
+  return repair_count_ > 0 ? kRepairMinSharePercent : kMinSharePercent;
+}
+
+size_t BackgroundThrottle::GetMinRequestBytes() const {
+  const size_t percent = GetMinSharePercent();
+  const size_t byte_count =
+      mean_queued_bytes_ * percent / (100 - percent) * kRequestSizeMarginPercent / 100;
+  return std::min<size_t>(byte_count / kChecksumChunkSize * kChecksumChunkSize, kMaxBlockSize);
+}
+
 Task<Semaphore::Permit> BackgroundThrottle::WaitForTurn() {
   if (!IsThrottling()) {
     Semaphore::Permit permit = co_await slots_.Acquire();
@@ -88,11 +111,20 @@ Task<Semaphore::Permit> BackgroundThrottle::WaitForTurn() {
   }
   Semaphore::Permit permit = co_await slots_.Acquire(kSlotCount);
   co_await RefreshBaselines();
+  const TimePoint now = loop_.GetTime();
+  if (now > last_completion_time_ + kCreditLifetime) {
+    overdue_time_ = std::max(overdue_time_, now + kInitialIdleTimeout);
+  }
+  if (!IsUnderLoad()) {
+    // A few foreground requests wait for one background request at any share.
+    next_start_time_ = std::min(next_start_time_, now);
+    rate_limiter_.CancelDelayWithoutQuota(now);
+  }
   const TimePoint start_time = std::max(next_start_time_, rate_limiter_.GetNextStartTime());
   while (suspension_count_ == 0 && loop_.GetTime() < start_time) {
     co_await suspended_.WaitUntil(start_time);
   }
-  const TimePoint deadline = start_time + std::max(kCreditLifetime, last_request_duration_);
+  const TimePoint deadline = std::max(overdue_time_, rate_limiter_.GetOverdueTime());
   while (suspension_count_ == 0 && foreground_request_count_ > 0 && loop_.GetTime() < deadline) {
     co_await foreground_idle_.WaitUntil(deadline);
   }
@@ -125,15 +157,28 @@ Task<> BackgroundThrottle::RefreshBaselines() {
   }
 }
 
-void BackgroundThrottle::ChargeRequest(TimePoint start_time, size_t byte_count) {
+void BackgroundThrottle::ChargeRequest(TimePoint start_time, size_t byte_count,
+                                       size_t queued_bytes) {
   MarkWindowsDisturbed();
+  UpdateMovingAverage(mean_queued_bytes_, queued_bytes);
   if (!IsThrottling()) return;
-  last_request_duration_ = loop_.GetTime() - start_time;
-  next_start_time_ = std::max(next_start_time_, start_time - kCreditLifetime) +
-                     last_request_duration_ * 100 / share_percent_;
-  next_start_time_ = std::min(next_start_time_, loop_.GetTime() + kMaxRequestDelay);
-  rate_limiter_.RecordBackgroundRequest(byte_count, start_time, loop_.GetTime());
-  AdjustRequestSize(last_request_duration_, byte_count);
+  const TimePoint now = last_completion_time_ = loop_.GetTime();
+  // The foreground requests ahead of this one have used the rest of its duration.
+  const Duration disk_time = std::chrono::duration_cast<Duration>(
+      (now - start_time) *
+      (queued_bytes == 0
+           ? 1.0
+           : static_cast<double>(byte_count) / static_cast<double>(byte_count + queued_bytes)));
+  next_start_time_ =
+      std::max(next_start_time_, start_time - kCreditLifetime) + disk_time * 100 / share_percent_;
+  next_start_time_ = std::min(next_start_time_, now + kMaxRequestDelay);
+  const Duration max_interval = disk_time * 100 / GetMinSharePercent();
+  overdue_time_ =
+      std::clamp(overdue_time_, start_time - kOverdueCredit, start_time + kCreditLifetime) +
+      max_interval;
+  overdue_time_ = std::min(overdue_time_, now + kMaxRequestDelay);
+  rate_limiter_.RecordBackgroundRequest(byte_count, start_time, now);
+  AdjustRequestSize(disk_time, byte_count);
 }
 
 // The shortest of several durations is the one that includes no queueing.
@@ -191,8 +236,7 @@ void BackgroundThrottle::AdjustShare(bool is_over_target) {
 }
 
 void BackgroundThrottle::SetShare(int64_t percent) {
-  share_percent_ = std::clamp<int64_t>(
-      percent, repair_count_ > 0 ? kRepairMinSharePercent : kMinSharePercent, 100);
+  share_percent_ = std::clamp<int64_t>(percent, GetMinSharePercent(), 100);
   share_metric_ = share_percent_;
 }
 

@@ -13,11 +13,16 @@ namespace wutong::block {
 
 // Schedules one disk's background requests around its foreground requests.
 //
-// Without foreground load, background requests run concurrently and at full size. Under load they
-// run one at a time, preferably while the disk is idle, so a foreground request waits for at most
-// one of them, and their size keeps that wait short. A feedback controller sets their share of the
-// disk's time: it compares the tail of the foreground latency with a baseline that it measures
-// while no background request runs. The share has a minimum. A RateLimiter applies as well.
+// Without recent foreground requests, background requests run concurrently and at full size.
+// Otherwise they run one at a time, preferably while the disk is idle, so a foreground request
+// waits for at most one of them, and their size keeps that wait short.
+//
+// Frequent foreground requests are a load. A feedback controller then sets the background's share
+// of the disk's time: it compares the tail of the foreground latency with a baseline that it
+// measures while no background request runs. A RateLimiter applies as well.
+//
+// The share has a minimum. Requests that fall behind it start on a busy disk, and their size grows
+// with the foreground queue that each of them waits behind.
 class BackgroundThrottle final : public store::WritePacer {
  public:
   enum class RequestKind : uint8_t { kRead, kWrite };
@@ -61,8 +66,9 @@ class BackgroundThrottle final : public store::WritePacer {
   Task<T> RunRequest(Task<T> request, size_t byte_count) {
     const Semaphore::Permit permit = co_await WaitForTurn();
     const TimePoint start_time = loop_.GetTime();
+    const size_t queued_bytes = EstimateQueuedBytes();
     T result = co_await request;
-    ChargeRequest(start_time, byte_count);
+    ChargeRequest(start_time, byte_count, queued_bytes);
     co_return result;
   }
 
@@ -72,8 +78,11 @@ class BackgroundThrottle final : public store::WritePacer {
 
   // The size that a background request should have: a multiple of kChecksumChunkSize.
   size_t GetRequestBytes() const override {
-    return IsThrottling() ? request_bytes_ : kMaxBlockSize;
+    return IsThrottling() ? std::max(request_bytes_, GetMinRequestBytes()) : kMaxBlockSize;
   }
+  // The size with which consecutive requests get the minimum share beside the foreground queue.
+  // It is 0 if that queue is short.
+  size_t GetMinRequestBytes() const;
 
  private:
   // The latencies of one kind of foreground request.
@@ -85,10 +94,17 @@ class BackgroundThrottle final : public store::WritePacer {
     TimePoint baseline_time;
   };
 
-  bool IsThrottling() const { return is_enabled_ && loop_.GetTime() < load_expiry_time_; }
+  bool IsThrottling() const {
+    return is_enabled_ &&
+           (foreground_request_count_ > 0 || loop_.GetTime() < activity_expiry_time_);
+  }
+  bool IsUnderLoad() const { return loop_.GetTime() < load_expiry_time_; }
+  int64_t GetMinSharePercent() const;
+  // Of the foreground requests in progress. The size of a read is known only at its end.
+  size_t EstimateQueuedBytes() const { return foreground_request_count_ * mean_foreground_bytes_; }
   Task<Semaphore::Permit> WaitForTurn();
   Task<> RefreshBaselines();
-  void ChargeRequest(TimePoint start_time, size_t byte_count);
+  void ChargeRequest(TimePoint start_time, size_t byte_count, size_t queued_bytes);
   void AdjustRequestSize(Duration duration, size_t byte_count);
   void MarkWindowsDisturbed();
   void RecordLatency(LatencyWindow& window, Duration latency, TimePoint now);
@@ -105,10 +121,14 @@ class BackgroundThrottle final : public store::WritePacer {
   Condition suspended_;
   Condition foreground_idle_;
   Condition window_closed_;
+  TimePoint activity_expiry_time_;
   TimePoint load_expiry_time_;
   TimePoint next_start_time_;
+  TimePoint overdue_time_;  // From then on, background requests are behind their minimum share.
+  TimePoint last_completion_time_;
   TimePoint next_baseline_time_;
-  Duration last_request_duration_{};
+  size_t mean_foreground_bytes_ = 0;
+  size_t mean_queued_bytes_ = 0;  // At the starts of recent background requests.
   // Of the full-size requests since the size was last considered.
   Duration shortest_duration_ = Duration::max();
   int full_size_request_count_ = 0;

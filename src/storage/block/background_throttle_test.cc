@@ -17,6 +17,10 @@ struct ReadLoad {
   uint32_t chunk_count = 0;   // Per read.
   double disk_share = 0;      // 0 for no load.
   bool is_on_target = false;  // Otherwise the load is on the source.
+  // If not 0, the load is this many synchronous readers instead of `disk_share`.
+  int reader_count = 0;
+  Duration read_interval{};  // Each of them pauses this long between reads.
+  bool starts_during_copy = false;
 };
 
 struct Measurement {
@@ -47,6 +51,14 @@ Task<> RunReadLoad(BlockClient& client, GroupId group, ReadLoad load,
     const uint64_t index = std::llround(std::pow(kBlockCount, generate_fraction())) - 1;
     scope.Spawn(
         MeasureRead(client, {MakeBlockNumber(group, index), 0, load.chunk_count}, latencies));
+  }
+}
+
+Task<> RunSynchronousReader(BlockClient& client, GroupId group, ReadLoad load,
+                            std::vector<Duration>& latencies) {
+  for (uint64_t index = 0;; index = (index + 1) % kBlockCount) {
+    co_await MeasureRead(client, {MakeBlockNumber(group, index), 0, load.chunk_count}, latencies);
+    co_await Sleep(load.read_interval);
   }
 }
 
@@ -81,13 +93,26 @@ Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_per
   }
 
   sim_runtime::Simulator& simulator = cluster.GetSimulator();
+  const size_t reader = load.is_on_target ? target : 0;
+  std::optional<TaskScope> synchronous_readers;
+  const auto start_synchronous_readers = [&] {
+    synchronous_readers.emplace(cluster.GetMachine(reader));
+    for (int index = 0; index < load.reader_count; ++index) {
+      synchronous_readers->Spawn(
+          RunSynchronousReader(cluster.GetClient(reader), load_group, load, latencies));
+    }
+  };
+  start_synchronous_readers();
   if (load.disk_share > 0) {
-    const size_t reader = load.is_on_target ? target : 0;
     cluster.GetMembership(reader).GetScope().Spawn(
         RunReadLoad(cluster.GetClient(reader), load_group, load, latencies));
   }
   simulator.RunFor(60s);
   Measurement measurement{ComputeP99(latencies)};
+  if (load.starts_during_copy) {
+    synchronous_readers.reset();
+    simulator.RunFor(5s);
+  }
   const auto get_copied_bytes = [&] {
     return cluster.GetMetric(target, "resync_copied_bytes_total");
   };
@@ -97,6 +122,10 @@ Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_per
             : cluster.RequestDrain(drained));
   CHECK(cluster.WaitUntil([&] { return get_copied_bytes() > 0; }));
   if (is_repair && quota_period > 0ns) simulator.RunFor(1s);  // It recognizes the quota.
+  if (load.starts_during_copy) {
+    start_synchronous_readers();
+    simulator.RunFor(1s);  // The requests that were already queued have their full size.
+  }
   latencies.clear();
   const Duration start_time = simulator.GetTime();
   CHECK(
@@ -237,6 +266,47 @@ TEST(BackgroundThrottleTest, RepairGetsLargerShareWithinLargerLatencyBound) {
       EXPECT_GE(repair.resync_bytes_per_second, 0.5 * (1 - load.disk_share) * kDiskBytesPerSecond);
     }
   }
+}
+
+TEST(BackgroundThrottleTest, KeepsMinimumShareOfDiskThatIsNeverIdle) {
+  for (const bool is_on_target : {false, true}) {
+    for (const int reader_count : {1, 8}) {
+      const ReadLoad load{
+          .chunk_count = 4, .is_on_target = is_on_target, .reader_count = reader_count};
+      const Measurement resync = MeasureBackfill(load, true);
+      // Requests of 32 KiB transfer data during 78% of their time, and baselines pause the copy.
+      EXPECT_GE(resync.resync_bytes_per_second, 0.26 * 0.7 * kDiskBytesPerSecond);
+      EXPECT_LE(resync.GetLatencyRatio(), 2);
+      const Measurement repair = MeasureBackfill(load, true, {}, /*is_repair=*/true);
+      EXPECT_GE(repair.resync_bytes_per_second, 0.45 * 0.7 * kDiskBytesPerSecond);
+      EXPECT_LE(repair.GetLatencyRatio(), 2.5);
+    }
+  }
+}
+
+// This reader is a load only while its reads do not wait behind full-size background requests.
+TEST(BackgroundThrottleTest, BoundsLatencyOfReaderThatStartsDuringCopy) {
+  const Measurement resync = MeasureBackfill(
+      {.chunk_count = 4, .reader_count = 1, .read_interval = 35ms, .starts_during_copy = true},
+      true);
+  EXPECT_LE(resync.GetLatencyRatio(), 1.25);
+  EXPECT_GE(resync.resync_bytes_per_second, 0.2 * kDiskBytesPerSecond);
+}
+
+TEST(BackgroundThrottleTest, BoundsLatencyOfInfrequentReads) {
+  for (const bool is_on_target : {false, true}) {
+    const Measurement resync = MeasureBackfill(
+        {.chunk_count = 4, .is_on_target = is_on_target, .reader_count = 1, .read_interval = 100ms},
+        true);
+    // The slowest of 70 reads counts, and the target's journal and checkpoints are not paced.
+    EXPECT_LE(resync.GetLatencyRatio(), is_on_target ? 2 : 1.25);
+    EXPECT_GE(resync.resync_bytes_per_second, 0.6 * kDiskBytesPerSecond);
+  }
+  const Measurement quota = MeasureBackfill(
+      {.chunk_count = 4, .reader_count = 1, .read_interval = 70ms, .starts_during_copy = true},
+      true, 100ms);
+  EXPECT_LE(quota.GetLatencyRatio(), 1.25);
+  EXPECT_GE(quota.resync_bytes_per_second, 0.2 * kDiskBytesPerSecond);
 }
 
 }  // namespace

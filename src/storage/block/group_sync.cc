@@ -38,18 +38,19 @@ class UrgentSyncGuard {
 // its own, and yet share a device with nodes that have.
 class SourceLimitedPacer final : public store::WritePacer {
  public:
-  SourceLimitedPacer(std::shared_ptr<store::WritePacer> throttle, size_t max_request_bytes)
+  SourceLimitedPacer(std::shared_ptr<BackgroundThrottle> throttle, size_t max_request_bytes)
       : throttle_(std::move(throttle)), max_request_bytes_(max_request_bytes) {}
 
   size_t GetRequestBytes() const override {
-    return std::min(max_request_bytes_, throttle_->GetRequestBytes());
+    return std::min(std::max(max_request_bytes_, throttle_->GetMinRequestBytes()),
+                    throttle_->GetRequestBytes());
   }
   Task<Result<>> RunWriteRequest(Task<Result<>> request, size_t byte_count) override {
     return throttle_->RunWriteRequest(std::move(request), byte_count);
   }
 
  private:
-  std::shared_ptr<store::WritePacer> throttle_;
+  std::shared_ptr<BackgroundThrottle> throttle_;
   size_t max_request_bytes_;
 };
 
@@ -542,8 +543,13 @@ class GroupCopier {
     }
     // Otherwise a copy would take the space that the log record of a deletion needs.
     if (context_.kind != SyncKind::kMerge) options.reserve_share = kResyncReserveShare;
-    if (blocks.front().data.size() <=
-        std::min(max_write_bytes, server_.throttle->GetRequestBytes())) {
+    // The journal record and flush of an unpaced write would hold the throttle while each of them
+    // waits behind a foreground queue.
+    const size_t max_unpaced_bytes =
+        server_.throttle->GetMinRequestBytes() > 0
+            ? kChecksumChunkSize
+            : std::min(max_write_bytes, server_.throttle->GetRequestBytes());
+    if (blocks.front().data.size() <= max_unpaced_bytes) {
       size_t byte_count = 0;
       for (const Block& block : blocks) byte_count += GetTransferBytes(block.data.size());
       co_return co_await server_.throttle->RunRequest(

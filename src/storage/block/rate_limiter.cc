@@ -62,6 +62,10 @@ RateLimiter::RateLimiter(Metrics& metrics)
   rate_metric_ = bytes_per_second_;
 }
 
+void RateLimiter::CancelDelayWithoutQuota(TimePoint now) {
+  if (now >= minimum_limit_end_time_) next_start_time_ = std::min(next_start_time_, now);
+}
+
 void RateLimiter::RecordForegroundRequest(size_t byte_count, TimePoint start_time, TimePoint now) {
   // Background requests wait while foreground ones stall, so they may not notice.
   if (byte_count > 0 && DetectStall(now - start_time, typical_foreground_duration_) &&
@@ -79,9 +83,9 @@ void RateLimiter::RecordBackgroundRequest(size_t byte_count, TimePoint start_tim
   const int64_t minimum_rate = now < minimum_limit_end_time_
                                    ? std::min(min_bytes_per_second_, minimum_limit_)
                                    : min_bytes_per_second_;
-  const Duration credit = minimum_rate > bytes_per_second_ ? kMaxMinimumRateCredit : kMaxCredit;
+  credit_ = minimum_rate > bytes_per_second_ ? kMaxMinimumRateCredit : kMaxCredit;
   next_start_time_ =
-      std::max(next_start_time_, start_time - credit) +
+      std::max(next_start_time_, start_time - credit_) +
       Duration(1s) * static_cast<int64_t>(byte_count) / std::max(bytes_per_second_, minimum_rate);
 
   growth_bytes_ += static_cast<int64_t>(byte_count);

@@ -18,6 +18,10 @@ class RateLimiter {
   explicit RateLimiter(Metrics& metrics);
 
   TimePoint GetNextStartTime() const { return next_start_time_; }
+  // A request that starts by then keeps the rate.
+  TimePoint GetOverdueTime() const { return next_start_time_ + (credit_ / 2); }
+  // Lets the next request start at `now`, unless stalls have recently had the period of a quota.
+  void CancelDelayWithoutQuota(TimePoint now);
   void RecordForegroundRequest(size_t byte_count, TimePoint start_time, TimePoint now);
   void RecordBackgroundRequest(size_t byte_count, TimePoint start_time, TimePoint now);
   // Busy cores cause stalls too. From now on, the rate falls below `bytes_per_second` only if they
@@ -36,6 +40,7 @@ class RateLimiter {
   int64_t& rate_metric_;  // Shared by the disks of a node.
   int64_t min_bytes_per_second_ = 0;
   TimePoint next_start_time_;
+  Duration credit_{};  // The delay that the last request could make up for.
   TimePoint last_background_time_;
   Duration typical_background_duration_{};
   Duration typical_foreground_duration_{};
