@@ -30,6 +30,17 @@ def test_new_owner_can_change_open_directory(directories):
 
 
 @requires_root
+def test_member_of_new_group_can_set_group_id_bit(directories):
+    (directories[0] / "shot").mkdir()
+    os.chown(directories[0] / "shot", NOBODY, NOBODY)
+    with open_directory(directories[0] / "shot") as descriptor:
+        os.chown(directories[1] / "shot", -1, os.getegid())
+        with switch_user(NOBODY):
+            os.fchmod(descriptor, 0o2775)
+        assert os.fstat(descriptor).st_mode & 0o7777 == 0o2775
+
+
+@requires_root
 def test_nested_mount_follows_rename_by_peer(directories):
     local, peer, _ = directories
     (local / "shot/scratch").mkdir(parents=True)

@@ -235,6 +235,9 @@ class KernelCache {
   // A peer has moved `inode` or changed its owner. Returns when the kernel's copy shows that, and
   // may be cancelled.
   virtual Task<> RefreshInode(InodeNumber /*inode*/) { co_return; }
+  // A peer has changed a file's contents and left it with `size`. Returns when no descriptor or
+  // mapping can read older bytes or stop before the file's end, and may be cancelled.
+  virtual Task<> RefreshContents(InodeNumber /*inode*/, uint64_t /*size*/) { co_return; }
 
   // A peer is about to see this node's changes, also those whose callers have not yet returned: to
   // `inode` and its entries, or only to the entries of `directory` (if unset, of any directory).

@@ -227,7 +227,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     std::vector<PeerRefresh> refreshes;
     Result<Attributes> attributes = co_await runner_.RunUpdate<Attributes>(
         call, [&](Session& session, auto& pending) -> Task<Result<Attributes>> {
-          if (changes.uid) refreshes = co_await ListOwnerRefreshes(session, inode);
+          if (changes.uid || changes.gid) refreshes = co_await ListOwnerRefreshes(session, inode);
           if (changes.size && !changes.is_through_handle) {
             CO_TRY(co_await CheckProgramIsNotRunning(session, inode));
           } else if (changes.size) {
@@ -238,6 +238,14 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     Session* session = runner_.GetSession();
     if (attributes && S_ISDIR(attributes->status.mode) && session != nullptr) {
       PreventTimeEstimates(*session, inode, changes);
+    }
+    if (attributes &&
+        (session == nullptr ? changes.size.has_value()
+                            : NeedsRefreshAfterTruncation(*session, inode, changes))) {
+      attributes->is_cacheable = false;
+      std::ignore = co_await runner_.Run<void>([inode](Session& current_session) {
+        return RefreshAfterTruncation(current_session, inode);
+      });
     }
     if (attributes && !refreshes.empty()) {
       std::ignore = co_await runner_.Run<void>(
@@ -409,14 +417,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     // A child closes the descriptors that it has inherited, and may be about to start the cluster.
     if (const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
         handle && runner_.GetAwaitedIncarnation() == 0 &&
-        HasOnlyFlushedWriters(handle->file->inode)) {
+        HasOnlyFlushedWriters(handle->file->inode) && !HasUnrefreshedChanges(*handle->file)) {
       return [](Result<> result) -> Task<Result<>> { co_return result; }(handle->CheckUsable());
     }
     return RunOnHandle<void>(id, [](Session& session, Handle& handle) {
       Task<Result<>> flush = NeedsEarlyRelease(session) ? FlushAndReleaseFile(session, handle.file)
                                                         : session.write_back.Flush(*handle.file);
-      if (!NeedsSizeRefresh(session, *handle.file)) return flush;
-      return FlushAndRefreshSize(session, *handle.file, std::move(flush));
+      return FlushAndRefreshReaders(session, *handle.file, std::move(flush));
     });
   }
 
@@ -425,7 +432,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         co_await RunOnHandle<void>(id, [](Session& session, Handle& handle) -> Task<Result<>> {
           // Only under the lease does a cached lock show that no peer has unflushed writes.
           co_await session.membership.WaitForLease();
-          co_return co_await fs::SyncFile(session, handle);
+          co_return co_await FlushAndRefreshReaders(session, *handle.file,
+                                                    fs::SyncFile(session, handle));
         });
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (result || !handle || handle->is_directory) co_return result;

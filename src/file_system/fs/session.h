@@ -89,7 +89,8 @@ struct Session {
   Semaphore rename_mutex;
   Semaphore snapshot_request_mutex;               // See RequestSnapshotChange.
   std::optional<DeletionRecord> deletion_record;  // See LoadDeletionRecord.
-  int peer_refresh_count = 0;                     // Of the calls that wait in RefreshPeers.
+  std::multiset<InodeNumber> blocked_refreshes;   // See RefreshInodeRequest::blocks_refreshes.
+  Condition refreshes_unblocked;
   DelayQueue new_orphans{loop, OpenDeadlines::kGracePeriod};
 };
 

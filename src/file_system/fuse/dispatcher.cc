@@ -1,5 +1,7 @@
 #include "fuse/dispatcher.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/safety_rules.h"
@@ -100,6 +102,16 @@ bool IsExclusiveCreation(const Request& request) {
   }
   return opcode == FUSE_MKDIR || opcode == FUSE_MKNOD || opcode == FUSE_SYMLINK ||
          opcode == FUSE_LINK;
+}
+
+// Returns when `task` has completed or `scope` has cancelled it. Cancelling this leaves it running.
+Task<> RunInScope(TaskScope& scope, Task<> task) {
+  const auto end = std::make_shared<Event>();
+  scope.Spawn([](Task<> task, std::shared_ptr<Event> end) -> Task<> {
+    const absl::Cleanup report_end = [&end] { end->Set(); };
+    co_await task;
+  }(std::move(task), end));
+  co_await end->Wait();
 }
 
 Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
@@ -212,12 +224,14 @@ void RequestDispatcher::InvalidateName(fs::InodeNumber inode) {
 }
 
 Task<> RequestDispatcher::RefreshInode(fs::InodeNumber inode) {
-  const auto completion = std::make_shared<Event>();
-  tasks_.Spawn(RunRefresh(inode, completion));
-  co_await completion->Wait();
+  return RunInScope(tasks_, RunRefresh(inode));
 }
 
-Task<> RequestDispatcher::RunRefresh(fs::InodeNumber inode, std::shared_ptr<Event> completion) {
+Task<> RequestDispatcher::RefreshContents(fs::InodeNumber inode, uint64_t size) {
+  return RunInScope(tasks_, context_.cache.RefreshContents(FuseNodeId{inode}, size));
+}
+
+Task<> RequestDispatcher::RunRefresh(fs::InodeNumber inode) {
   const InodePointer record = context_.policy.inodes.FindRecord(FuseNodeId{inode});
   if (context_.policy.nodes.HasPlacement(inode)) {
     co_await working_directories_.LookUpDirectory(inode);
@@ -227,7 +241,6 @@ Task<> RequestDispatcher::RunRefresh(fs::InodeNumber inode, std::shared_ptr<Even
                                                               ReplyKind::kGetAttributes, Call());
     }
   }
-  completion->Set();
 }
 
 void RequestDispatcher::PublishInodeChanges(fs::InodeNumber inode) {

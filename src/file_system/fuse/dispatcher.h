@@ -82,6 +82,7 @@ class RequestDispatcher final : public fs::KernelCache {
   void InvalidateAbsences(fs::InodeNumber directory) override;
   void InvalidateName(fs::InodeNumber inode) override;
   Task<> RefreshInode(fs::InodeNumber inode) override;
+  Task<> RefreshContents(fs::InodeNumber inode, uint64_t size) override;
   void PublishInodeChanges(fs::InodeNumber inode) override;
   void PublishNameChanges(std::optional<fs::InodeNumber> directory) override;
   Task<> WaitForInodeInvalidation(fs::InodeNumber inode) override;
@@ -102,7 +103,7 @@ class RequestDispatcher final : public fs::KernelCache {
   Task<> RunRequest(DeviceMessage message);
   Task<Result<>> RunHandler(Request& request);
   Task<Result<>> StartHandler(Request& request);
-  Task<> RunRefresh(fs::InodeNumber inode, std::shared_ptr<Event> completion);
+  Task<> RunRefresh(fs::InodeNumber inode);
   void HandleForget(const DeviceMessage& message);
   Task<> AbortKilledCallers();
   void AbortRequest(Request& request);

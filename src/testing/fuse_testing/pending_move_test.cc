@@ -1,5 +1,7 @@
 // A rename that peers can see waits before its reply, which moves the kernel's entry with its
 // timeout. A peer replaces the target meanwhile.
+#include <gtest/gtest-spi.h>
+
 #include "fuse_testing/model_process.h"
 #include "fuse_testing/scripted_farm.h"
 
@@ -10,10 +12,15 @@ constexpr size_t kRefreshedPeer = 2;
 
 class SlowKernelCache final : public fs::KernelCache {
  public:
+  explicit SlowKernelCache(Duration delay = 300ms) : delay_(delay) {}
+
   void InvalidateInode(fs::InodeNumber /*inode*/) override {}
   void InvalidateAbsences(fs::InodeNumber /*directory*/) override {}
   void InvalidateName(fs::InodeNumber /*inode*/) override {}
-  Task<> RefreshInode(fs::InodeNumber /*inode*/) override { co_await Sleep(300ms); }
+  Task<> RefreshInode(fs::InodeNumber /*inode*/) override { co_await Sleep(delay_); }
+
+ private:
+  Duration delay_;
 };
 
 TEST(PendingMoveTest, PathWalkFindsDirectoryThatReplacedTheMovedOne) {
@@ -75,6 +82,36 @@ TEST(PendingMoveTest, ExchangedFileLosesItsCachedName) {
 
 TEST(PendingMoveTest, FormerParentLosesItsCachedAttributes) {
   ExpectAttributesOfPeer("a/shot", /*flags=*/0, "b");
+}
+
+TEST(PendingMoveTest, RenameWaitsForSlowRefresh) {
+  SlowKernelCache slow_cache(10s);
+  ScriptedFarm farm(SystemCall::kRename);
+  farm.Call(kPeer, &PathClient::MakeDirectory, "/a/shot");
+  farm.Call(kRefreshedPeer, &PathClient::GetAttributes, "/a/shot");
+  farm.GetFileSystem(kRefreshedPeer).SetKernelCache(&slow_cache);
+  const auto rename =
+      farm.StartCall(kPeer, &PathClient::Rename, "/a/shot", "/b/shot", fs::RenameMode::kReplace);
+  farm.RunFor(9s);
+  EXPECT_FALSE(rename->has_value());
+  EXPECT_TRUE(farm.WaitForCall(rename));
+}
+
+// An expected failure: each rename holds kernel locks that the other's refresh needs.
+TEST(PendingMoveTest, RenamesThatWaitForEachOtherReturnAfterRefresh) {
+  SlowKernelCache slow_cache(10s);
+  ScriptedFarm farm(SystemCall::kRename);
+  for (const size_t node : {kPeer, kRefreshedPeer}) {
+    for (const char* path : {"/a", "/b"}) farm.Call(node, &PathClient::GetAttributes, path);
+    farm.GetFileSystem(node).SetKernelCache(&slow_cache);
+  }
+  const auto first =
+      farm.StartCall(kPeer, &PathClient::Rename, "/a", "/c", fs::RenameMode::kReplace);
+  const auto second =
+      farm.StartCall(kRefreshedPeer, &PathClient::Rename, "/b", "/d", fs::RenameMode::kReplace);
+  farm.RunFor(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(first->has_value() || second->has_value()), "first");
+  EXPECT_TRUE(farm.WaitForCall(first) && farm.WaitForCall(second));
 }
 
 TEST(PendingMoveTest, EarlyReleaseOfFileBlocksTargetDirectory) {

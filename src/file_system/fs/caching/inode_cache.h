@@ -81,7 +81,7 @@ struct CachedInode : IntrusiveListHook {
   std::map<uint32_t, std::shared_ptr<MapPage>> pages;
   bool has_verified_map = false;  // See map_verification.h.
   DataPlacement data_placement;
-  bool is_unshared = false;      // This node has created it, and has held X ever since.
+  bool is_unshared = false;      // No peer had it open, and this node has held X ever since.
   bool has_been_opened = false;  // For reading; if so, the kernel probably has the file's pages.
 
   // Where this node last saw a file, for log messages.

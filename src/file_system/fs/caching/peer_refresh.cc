@@ -1,32 +1,67 @@
 #include "fs/caching/peer_refresh.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <set>
 
 #include "base/safety_rules.h"
-#include "fs/names/idle_writers.h"
+#include "fs/caching/inode_locks.h"
+#include "fs/caching/possible_holders.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
 
-constexpr Duration kRefreshTimeout = 1s;
-// A call that waits in RefreshPeers holds kernel locks that a local refresh may need, and the
-// sender of that refresh may be the peer that the call waits for.
-constexpr Duration kDeadlockTimeout = 20ms;
+constexpr Duration kRetryInterval = 100ms;
+// Two calls that block refreshes can wait for each other. Renames in one tree often do.
+constexpr Duration kDirectoryDeadlockTimeout = 20ms;
+constexpr Duration kTruncationDeadlockTimeout = 1s;
+// In Session::blocked_refreshes.
+constexpr InodeNumber kAllDirectories = 0;
+
+// Records a call that blocks the refreshes of `inode`, until the result is destroyed.
+auto BlockRefreshes(Session& session, InodeNumber inode) {
+  return absl::Cleanup([&session, position = session.blocked_refreshes.insert(inode)] {
+    session.blocked_refreshes.erase(position);
+    session.refreshes_unblocked.NotifyAll();
+  });
+}
+
+// Returns once a local call that waits for peers may have blocked `request` for a timeout.
+Task<> WaitForPossibleDeadlock(Session& session, RefreshInodeRequest request) {
+  const InodeNumber inode = request.is_for_readers ? request.inode : kAllDirectories;
+  for (;;) {
+    const bool was_blocked = session.blocked_refreshes.contains(inode);
+    co_await Sleep(request.is_for_readers ? kTruncationDeadlockTimeout : kDirectoryDeadlockTimeout);
+    if (was_blocked && session.blocked_refreshes.contains(inode)) co_return;
+  }
+}
 
 rpc::ResponseTask<RefreshInodeRequest> HandleRefresh(Session& session, rpc::CallHeader /*header*/,
                                                      RefreshInodeRequest request) {
-  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(request.inode);
+  // The reply to a local truncation would restore the attributes from before the peer's change.
+  while (!request.blocks_refreshes && session.blocked_refreshes.contains(request.inode)) {
+    co_await session.refreshes_unblocked.Wait();
+  }
   if (!request.is_for_move && !session.open_pins.contains(request.inode)) {
     // Otherwise each close of a shared log would call every node that has ever opened it.
     if (request.is_for_readers) session.locks.Release(request.inode, lock::kOpen);
-  } else if (session.kernel_cache != nullptr &&
-             (!request.is_for_readers ||
-              (file && file->handle_count > file->writable_handle_count))) {
-    co_await RunWithTimeout(session.kernel_cache->RefreshInode(request.inode),
-                            session.peer_refresh_count > 0 ? kDeadlockTimeout : kRefreshTimeout);
+  } else if (KernelCache* const cache = session.kernel_cache) {
+    Task<> refresh = request.is_for_readers ? cache->RefreshContents(request.inode, request.size)
+                                            : cache->RefreshInode(request.inode);
+    if (request.blocks_refreshes) {
+      co_await RunUntil(std::move(refresh), WaitForPossibleDeadlock(session, request));
+    } else {
+      co_await refresh;
+    }
   }
   co_return rpc::EmptyResponse{};
+}
+
+// Whether no peer can have `inode` open.
+bool IsUnshared(const Session& session, InodeNumber inode) {
+  const std::shared_ptr<CachedInode> cached = session.inodes.Find(inode);
+  return cached && cached->is_unshared;
 }
 
 Task<> AppendHolders(Session& session, RefreshInodeRequest request,
@@ -36,11 +71,16 @@ Task<> AppendHolders(Session& session, RefreshInodeRequest request,
       (session.locks.GetRights(request.inode) & lock::GetConflictingRights(rights)) != 0) {
     co_return;
   }
-  const Result<lock::LockStatus> status =
-      co_await lock::QueryLockStatus(session.membership, request.inode);
-  if (!status) co_return;
-  for (const NodeId node : ListHolders(*status, rights)) {
-    if (node != session.membership.GetNodeId()) refreshes.push_back({node, request});
+  for (;; co_await Sleep(kRetryInterval)) {
+    // A peer's open revokes X, so an empty list stays valid for as long as this node holds it.
+    const std::optional<LockedInode> locked =
+        request.is_for_readers ? TryLockInode(session, {request.inode, lock::kModeX})
+                               : std::nullopt;
+    const auto nodes = co_await ListPossibleHolders(session, request.inode, rights);
+    if (!nodes) continue;
+    if (locked && nodes->empty()) locked->cached->is_unshared = true;
+    for (const NodeId node : *nodes) refreshes.push_back({node, request});
+    co_return;
   }
 }
 
@@ -58,10 +98,36 @@ void InvalidateLocalNames(Session& session, const std::vector<PeerRefresh>& refr
   }
 }
 
-Task<Result<>> RefreshSize(Session& session, InodeNumber inode) {
-  std::vector<PeerRefresh> refreshes = co_await ListOwnerRefreshes(session, inode);
-  for (PeerRefresh& refresh : refreshes) refresh.request.is_for_readers = true;
-  co_return co_await RefreshPeers(session, std::move(refreshes));
+// A node drops the pages of its open files when its lease ends.
+Task<> RefreshPeer(cluster::Membership& membership, PeerRefresh refresh) {
+  const auto is_live = [&] {
+    const auto& nodes = membership.GetMap().nodes;
+    return nodes.contains(refresh.node) && nodes.at(refresh.node).incarnation != 0;
+  };
+  while (!co_await membership.Call(refresh.node, refresh.request) && is_live()) {
+    co_await Sleep(kRetryInterval);
+  }
+}
+
+Task<> CallPeers(Session& session, std::vector<PeerRefresh> refreshes) {
+  std::vector<Task<>> calls;
+  for (const PeerRefresh& refresh : refreshes) {
+    if (refresh.node == session.membership.GetNodeId()) continue;
+    calls.push_back(RefreshPeer(session.membership, refresh));
+  }
+  co_await WhenAll(std::move(calls));
+}
+
+Task<Result<>> RefreshReaders(Session& session, InodeNumber inode, bool blocks_refreshes) {
+  RefreshInodeRequest request{
+      .inode = inode, .is_for_readers = true, .blocks_refreshes = blocks_refreshes};
+  if (const std::optional<LockedInode> locked = TryLockInode(session, {inode, lock::kModeS})) {
+    request.size = MakeAttributes(session, *locked).status.size;
+  }
+  std::vector<PeerRefresh> refreshes;
+  co_await AppendHolders(session, request, refreshes);
+  co_await CallPeers(session, std::move(refreshes));
+  co_return {};
 }
 
 }  // namespace
@@ -73,50 +139,63 @@ void ServeInodeRefreshes(Session& session) {
 Task<> AppendMoveRefreshes(Session& session, const RenameRequest& request,
                            std::vector<PeerRefresh>& refreshes) {
   if (!IsRuleEnabled("peer_refresh")) co_return;
+  RefreshInodeRequest refresh{.is_for_move = true, .blocks_refreshes = true};
   if (const auto source = session.names.Find({request.source_parent, request.source_name})) {
-    co_await AppendHolders(session, {.inode = *source, .is_for_move = true}, refreshes);
+    refresh.inode = *source;
+    co_await AppendHolders(session, refresh, refreshes);
   }
   const auto target = session.names.Find({request.target_parent, request.target_name});
   if (!target) co_return;
-  const RefreshInodeRequest refresh{.inode = *target, .is_for_move = true};
+  refresh.inode = *target;
   if (request.mode == RenameMode::kExchange) co_await AppendHolders(session, refresh, refreshes);
   // For InvalidateLocalNames.
   if (!refreshes.empty()) refreshes.push_back({session.membership.GetNodeId(), refresh});
 }
 
 Task<std::vector<PeerRefresh>> ListOwnerRefreshes(Session& session, InodeNumber inode) {
+  const std::shared_ptr<CachedInode> known = session.inodes.Find(inode);
   std::vector<PeerRefresh> refreshes;
-  co_await AppendHolders(session, {inode}, refreshes);
+  co_await AppendHolders(session,
+                         {.inode = inode, .blocks_refreshes = !known || known->inode.IsDirectory()},
+                         refreshes);
   co_return refreshes;
 }
 
 Task<Result<>> RefreshPeers(Session& session, std::vector<PeerRefresh> refreshes) {
   if (session.kernel_cache != nullptr) InvalidateLocalNames(session, refreshes);
-  std::vector<rpc::ResponseTask<RefreshInodeRequest>> calls;
-  calls.reserve(refreshes.size());
-  for (const auto [node, request] : refreshes) {
-    if (node == session.membership.GetNodeId()) continue;
-    calls.push_back(session.membership.Call(node, request, {.timeout = 2 * kRefreshTimeout}));
+  if (refreshes.front().request.blocks_refreshes) {
+    const auto block = BlockRefreshes(session, kAllDirectories);
+    co_await CallPeers(session, std::move(refreshes));
+  } else {
+    co_await CallPeers(session, std::move(refreshes));
   }
-  ++session.peer_refresh_count;  // Only the end of `session` cancels this task.
-  co_await WhenAll(std::move(calls));
-  --session.peer_refresh_count;
   co_return {};
 }
 
-bool NeedsSizeRefresh(const Session& session, const OpenFile& file) {
-  if (file.growth_count == file.refreshed_growth_count) return false;
-  const std::shared_ptr<CachedInode> cached = session.inodes.Find(file.inode);
-  return !cached || !cached->is_unshared;
+bool NeedsRefreshAfterTruncation(const Session& session, InodeNumber inode,
+                                 const AttributeChanges& changes) {
+  if (!changes.size || IsUnshared(session, inode)) return false;
+  // An open with O_RDONLY and O_TRUNC has a handle whose close flushes nothing.
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(inode);
+  return !changes.is_through_handle || !file || file->writable_handle_count == 0;
 }
 
-Task<Result<>> FlushAndRefreshSize(Session& session, OpenFile& file, Task<Result<>> flush) {
-  const uint64_t growth_count = file.growth_count;
-  std::vector<Task<Result<>>> tasks;
-  tasks.push_back(std::move(flush));
-  tasks.push_back(RefreshSize(session, file.inode));
-  CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
-  file.refreshed_growth_count = std::max(file.refreshed_growth_count, growth_count);
+Task<Result<>> RefreshAfterTruncation(Session& session, InodeNumber inode) {
+  const auto block = BlockRefreshes(session, inode);
+  co_return co_await RefreshReaders(session, inode, /*blocks_refreshes=*/true);
+}
+
+Task<Result<>> FlushAndRefreshReaders(Session& session, OpenFile& file, Task<Result<>> flush) {
+  const uint64_t change_count = file.change_count;
+  if (!HasUnrefreshedChanges(file) || IsUnshared(session, file.inode)) {
+    CO_TRY(co_await flush);
+  } else {
+    std::vector<Task<Result<>>> tasks;
+    tasks.push_back(std::move(flush));
+    tasks.push_back(RefreshReaders(session, file.inode, /*blocks_refreshes=*/false));
+    CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
+  }
+  file.refreshed_change_count = std::max(file.refreshed_change_count, change_count);
   co_return {};
 }
 

@@ -63,7 +63,6 @@ void RecordAppendState(Session& session, OpenFile& file, const WriteRequest& req
 struct PlacedWrite {
   uint64_t offset = 0;
   Buffer data;  // Empty if there is nothing to write.
-  bool extends_file = false;
 };
 
 // Checks `request` against the file as it is on return.
@@ -91,8 +90,7 @@ Task<Result<PlacedWrite>> PlaceWrite(Session& session, const LockedInode& locked
     const uint64_t size = MakeAttributes(session, locked).status.size;
     data = data.Slice(0, std::clamp(size, offset, offset + data.size()) - offset);
   }
-  const bool extends_file = offset + data.size() > file_size;
-  co_return PlacedWrite{offset, std::move(data), extends_file};
+  co_return PlacedWrite{offset, std::move(data)};
 }
 
 Task<Result<>> SyncDirectory(Session& session, InodeNumber directory) {
@@ -158,14 +156,13 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
         co_await session.lost_writes.PinDurableMark(*locked.cached, file);
     write = CO_TRY(co_await PlaceWrite(session, locked, file, request, call));
   }
-  auto [offset, data, extends_file] = std::move(write);
+  auto [offset, data] = std::move(write);
   if (data.empty()) co_return offset;
   if (!request.writeback_check) RecordAppendState(session, file, request, offset);
   if (!reservation) {
     const std::vector<uint64_t> windows = ListWindowOffsets({offset, offset + data.size()});
     file.unreserved_windows.insert(windows.begin(), windows.end());
   }
-  if (extends_file) ++file.growth_count;
   ++file.change_count;
   write_back.BufferWrite(*locked.cached, file, offset, std::move(data),
                          request.offset ? WriteKind::kPositioned : WriteKind::kAppend);

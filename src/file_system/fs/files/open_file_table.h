@@ -140,9 +140,6 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   Version emptied_version{};     // The inode's, when this node last read or wrote it.
   Version peer_version{};        // The latest `data_version` seen that this node has not issued.
 
-  // Counts the writes that have raised the size, and those of them that peers' kernels have seen.
-  uint64_t growth_count = 0;
-  uint64_t refreshed_growth_count = 0;
   // Counts the changes of the contents, and those of them that peers' kernels have seen.
   uint64_t change_count = 0;
   uint64_t refreshed_change_count = 0;

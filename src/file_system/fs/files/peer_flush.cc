@@ -2,15 +2,13 @@
 
 #include <ranges>
 
-#include "lock/lock_master.h"
+#include "fs/caching/possible_holders.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
-// With more, waiting for their reports to the lock master costs less than calling them.
-constexpr size_t kMaxUnreportedNodeCount = 8;
 
 Task<Result<FlushFileRequest::Response>> HandleFlushFile(Session& session,
                                                          rpc::CallHeader /*header*/,
@@ -23,39 +21,13 @@ Task<Result<FlushFileRequest::Response>> HandleFlushFile(Session& session,
   co_return FlushFileRequest::Response{!co_await session.write_back.Flush(*file)};
 }
 
-// Returns the live nodes that may have `inode` open.
-Task<Result<std::vector<NodeId>>> ListOpeningNodes(Session& session, InodeNumber inode) {
-  const cluster::ClusterMap& map = session.membership.GetMap();
-  std::vector<NodeId> nodes;
-  // No lock master answers until a replica returns, but a flush needs only the logs.
-  if (!map.IsWritable(GetGroupId(inode))) {
-    for (const auto& [id, node] : map.nodes) {
-      if (node.incarnation != 0) nodes.push_back(id);
-    }
-    co_return nodes;
-  }
-  const lock::LockStatus status = CO_TRY(co_await lock::QueryLockStatus(session.membership, inode));
-  for (const Incarnation unreported : status.unreported) {
-    if (map.IsLive(unreported)) nodes.push_back(map.incarnations.at(unreported).node);
-  }
-  if (nodes.size() > kMaxUnreportedNodeCount) {
-    co_return MakeError(ErrorCode::kUnavailable, "the master of inode {} is rebuilding", inode);
-  }
-  for (const lock::LockParticipant& holder : status.holders) {
-    if ((holder.rights & lock::kOpen) != 0 && map.IsLive(holder.incarnation)) {
-      nodes.push_back(holder.node);
-    }
-  }
-  co_return nodes;
-}
-
 // Fails with kPosix if a flush has failed, and otherwise if the attempt must be repeated.
 Task<Result<>> TryFlushOnPeers(Session& session, InodeNumber inode) {
-  const std::vector<NodeId> nodes = CO_TRY(co_await ListOpeningNodes(session, inode));
+  const std::vector<NodeId> nodes =
+      CO_TRY(co_await ListPossibleHolders(session, inode, lock::kOpen));
   std::vector<Task<Result<FlushFileRequest::Response>>> calls;
-  const auto& records = session.membership.GetMap().nodes;
+  calls.reserve(nodes.size());
   for (const NodeId node : nodes) {
-    if (node == session.membership.GetNodeId() || !records.contains(node)) continue;
     calls.push_back(session.membership.Call(node, FlushFileRequest{inode}));
   }
   const auto responses = CO_TRY(co_await WhenAllSucceed(std::move(calls)));

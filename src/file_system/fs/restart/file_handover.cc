@@ -103,6 +103,7 @@ void RestoreFile(OpenFileTable& table, const SavedFile& saved) {
   file.is_synced = saved.is_synced;
   file.has_unmarked_writers = saved.has_unmarked_writers;
   file.known_data_version = saved.known_data_version;
+  if (file.writable_handle_count > 0) ++file.change_count;  // Peers may not have seen them all.
   file.emptied_version = saved.emptied_version;
   file.peer_version = saved.peer_version;
   file.failure_count = saved.failure_count;

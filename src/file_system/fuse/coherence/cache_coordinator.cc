@@ -447,8 +447,25 @@ Task<> CacheCoordinator::DropAllPages(InodePointer record) {
 Task<> CacheCoordinator::DropPages(InodePointer record, uint64_t offset, uint64_t size) {
   const bool includes_all_pages = offset == 0 && size == 0;
   record->BeginPageDrop(includes_all_pages);
-  co_await kernel_.DropPages(record->GetNode(), offset, size);
+  co_await (includes_all_pages ? page_drops_.DropAllPages(record->GetNode())
+                               : kernel_.DropPages(record->GetNode(), offset, size));
   record->EndPageDrop(includes_all_pages);
+}
+
+// The loss of the file's lock has started the drop, so only a larger size needs that lock. A page
+// fill corrects a size that is too large.
+Task<> CacheCoordinator::RefreshContents(FuseNodeId node, uint64_t size) {
+  const InodePointer record = policy_.inodes.FindRecord(node);
+  if (!record || !record->HasReadableHandle()) co_return;
+  co_await page_drops_.WaitForDrops(node);
+  if (record->GetMinimumSize() >= size &&
+      record->ListCalls(KernelInode::Effect::kChangesSize).empty()) {
+    co_return;
+  }
+  if (const auto attributes = co_await file_system_.GetAttributes(std::to_underlying(node))) {
+    std::ignore =
+        co_await PrepareAttributes(record, *attributes, ReplyKind::kGetAttributes, Call());
+  }
 }
 
 void CacheCoordinator::ExpireSuspectEntries(const EntryList& entries) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "fuse/coherence/page_drops.h"
 #include "fuse/kernel_connection.h"
 #include "fuse/policy/cache_policy.h"
 #include "fuse/process_inspector.h"
@@ -69,6 +70,9 @@ class CacheCoordinator {
   // for that.
   void DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size);
   Task<> DropAllPages(InodePointer record);
+  PageDrops& GetPageDrops() { return page_drops_; }
+  // Implements KernelCache::RefreshContents.
+  Task<> RefreshContents(FuseNodeId node, uint64_t size);
   void RecordReader(const InodePointer& record, ThreadId thread_id);
   // Returns when `readers` have left the cached reads that they are in.
   Task<> WaitForReaders(InodePointer record, std::vector<ThreadId> readers, ThreadId own_thread_id);
@@ -109,6 +113,7 @@ class CacheCoordinator {
   KernelConnection& kernel_;
   ProcessInspector& processes_;
   CachePolicy& policy_;
+  PageDrops page_drops_{loop_, kernel_};
   std::multiset<uint64_t> suspect_entry_times_;  // Of the expiries of present entries in progress.
   std::set<FuseNodeId> revoked_files_;           // Of SynchronizeAfterDelay.
   std::map<FuseNodeId, std::shared_ptr<Event>> refresh_completions_;  // Of RefreshAttributes.

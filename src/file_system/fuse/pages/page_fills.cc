@@ -35,8 +35,11 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
   }
   const uint64_t end_offset = arguments.offset + arguments.size;
   while (true) {
+    PageDrops::Fill fill(context_.cache.GetPageDrops(), request, arguments.offset, arguments.size);
     std::vector<Buffer> pieces =
         CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
+    fill.unlink();
+    if (fill.was_skipped) record->RecordCachedPages();
     uint64_t data_end = arguments.offset;
     for (const Buffer& piece : pieces) data_end += piece.size();
     // A short read lowers the kernel's size only if nothing has invalidated the inode meanwhile.
