@@ -11,6 +11,8 @@ The second resolution must also give the `st_dev` and `st_ino` of the first.
 
 **Rejected.** The comparison alone leaves the time between `find` and the check. `RESOLVE_NO_SYMLINKS` refuses every path of a site whose `/farm` is a link. The link's owner alone is no proof, because a user can rename root's link in a writable directory.
 
+**Wrong guess.** I let the kernel resolve a trusted link's target. An independent test swapped a link into that target, so its components are now checked too (`test_links_in_the_target_of_a_link_are_checked_too`).
+
 **Cost.** One `openat` per component, twice for each distinct parent. A path through a link in a shared directory is refused, with the link's name.
 
 **Tests.** `test_link_that_another_user_can_replace_is_not_followed`, `test_directory_that_is_replaced_after_the_check_is_refused`.

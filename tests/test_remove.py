@@ -253,6 +253,20 @@ def test_link_that_another_user_can_replace_is_not_followed(tmp_path, directory_
     assert ("symbolic link" in result.stderr) != is_followed
 
 
+def test_links_in_the_target_of_a_link_are_checked_too(tmp_path):
+    create_files(tmp_path / "final", 2)
+    (tmp_path / "show").mkdir()
+    (tmp_path / "show").chmod(0o775)
+    for name, target in [("show/scratch", "../final"), ("scratch", "show/scratch"),
+                         ("loop", "loop"), ("absolute", f"{tmp_path}/final/")]:
+        (tmp_path / name).symlink_to(target)
+    for name in ("scratch", "loop"):
+        result = run_wutong("rm", tmp_path / name / "frame.0", check=False)
+        assert result.returncode == 1 and "symbolic link" in result.stderr
+    run_wutong("rm", "absolute/frame.0", "/proc/self/cwd/final/frame.1", cwd=tmp_path)
+    assert os.listdir(tmp_path / "final") == []
+
+
 def test_directory_that_is_replaced_after_the_check_is_refused(tmp_path):
     create_files(tmp_path / "job/cache", 1)
     create_files(tmp_path / "final/cache", 1)

@@ -1,11 +1,13 @@
 #include "cli/trusted_path.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
+#include <array>
+#include <climits>
 #include <filesystem>
-
-#include "cli/directory_stream.h"
 
 namespace wutong::cli {
 namespace {
@@ -28,7 +30,13 @@ Result<struct statx> ReadStatus(const OwnedDescriptor& file, unsigned mask) {
 
 bool IsTrustedUser(uid_t user_id) { return user_id == 0 || user_id == geteuid(); }
 
-Result<OwnedDescriptor> OpenComponent(const OwnedDescriptor& directory, const std::string& name) {
+// `link_count` counts the links that have been followed for the whole path.
+Result<OwnedDescriptor> OpenComponents(const OwnedDescriptor& start,
+                                       const std::filesystem::path& path, int& link_count);
+
+Result<OwnedDescriptor> OpenComponent(const OwnedDescriptor& directory, const std::string& name,
+                                      int& link_count) {
+  constexpr int kMaxLinkCount = 40;  // As in the kernel.
   const auto open_entry = [&](int flags) {
     return OwnedDescriptor(openat(directory.Get(), name.c_str(), flags | O_PATH | O_CLOEXEC));
   };
@@ -46,19 +54,35 @@ Result<OwnedDescriptor> OpenComponent(const OwnedDescriptor& directory, const st
         "{:?} is a symbolic link that another user can replace; name the path without it", name);
     return error;
   }
-  if (OwnedDescriptor target = open_entry(O_DIRECTORY)) return target;
-  return MakeLookupError(errno);
+  if (++link_count > kMaxLinkCount) return MakeLookupError(ELOOP);
+  // The text of a link such as /proc/PID/root need not lead to its target.
+  if (struct statfs usage{};
+      fstatfs(directory.Get(), &usage) == 0 && usage.f_type == PROC_SUPER_MAGIC) {
+    if (OwnedDescriptor target = open_entry(O_DIRECTORY)) return target;
+    return MakeLookupError(errno);
+  }
+  std::array<char, PATH_MAX> text;
+  const ssize_t size = readlinkat(directory.Get(), name.c_str(), text.data(), text.size());
+  if (size < 0) return MakeLookupError(errno);
+  return OpenComponents(directory, std::string_view(text.data(), size), link_count);
+}
+
+Result<OwnedDescriptor> OpenComponents(const OwnedDescriptor& start,
+                                       const std::filesystem::path& path, int& link_count) {
+  OwnedDescriptor directory(openat(start ? start.Get() : AT_FDCWD, path.is_absolute() ? "/" : ".",
+                                   O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory) return MakeLookupError(errno);
+  for (const std::filesystem::path& name : path.relative_path()) {
+    if (!name.empty()) directory = TRY(OpenComponent(directory, name, link_count));
+  }
+  return directory;
 }
 
 }  // namespace
 
 Result<TrustedDirectory> OpenTrustedDirectory(const std::string& path) {
-  const std::filesystem::path components = path;
-  OwnedDescriptor directory = OpenParent(components.root_path());
-  if (!directory) return MakeLookupError(errno);
-  for (const std::filesystem::path& name : components.relative_path()) {
-    directory = TRY(OpenComponent(directory, name));
-  }
+  int link_count = 0;
+  OwnedDescriptor directory = TRY(OpenComponents(OwnedDescriptor(), path, link_count));
   const struct statx status = TRY(ReadStatus(directory, STATX_INO));
   return TrustedDirectory{std::move(directory),
                           {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino}};
