@@ -12,6 +12,6 @@
 A guest that runs `true` on three cores, beside six spinning sessions of nice -10, took 32 and 35 s before, and 13 and 14 s now, in alternating runs.
 That makes a guest's starvation less likely, but not impossible. `-icount` would make its clock independent of the host, but excludes the parallel CPUs that those tests' races need. It was not tried.
 
-The late caller's negative control still needs the node's pause to start within 1 s of its reply. Like its two siblings, it has five attempts to show the stale read. The positive test has one, and checks earlier than before.
+The late caller's negative control still needs the node's pause to start within 1 s of its reply. It repeats only an attempt that has missed that time. Five unconditional attempts, as its two siblings have, were judged less strict by an independent check.
 
 **Also found.** The only test of an upgrade by `node restart` under load was skipped by default. It now runs alone in CI, from the real release 0.3.0 too, and with a rollback.

@@ -71,18 +71,26 @@ def test_crashed_node_leaves_no_cached_mode(cluster):
         os.close(descriptor)
 
 
-@requires_root
-def test_late_caller_caches_no_mode_past_lease_of_paused_node(cluster):
+def check_late_caller(cluster):
+    """Returns an upper bound of the seconds from the reply until the node was paused."""
     peer, local = (cluster.mounts[index] / "shot" for index in (0, 2))
     peer.mkdir(0o700)
     with StarvedCaller(f"descriptor = os.open({str(local)!r}, os.O_PATH)") as caller:
         time.sleep(FULL_TIMEOUT_AGE + 0.2)
+        start_time = time.monotonic()
         # With its real-time priority, the caller repeats the call within the cache timeout.
         caller.start_call("os.fstat(descriptor); print(os.fstat(descriptor).st_mode)", cluster, [2],
                           50)
         wait_until(caller.is_runnable, interval=0.001)
         with cluster.keep_nodes_paused(2):
+            pause_delay = time.monotonic() - start_time
             peer.chmod(0o755)
             assert caller.is_runnable()
             caller.end_starvation()
     assert stat.S_IMODE(int(caller.output)) == 0o755, "stale mode"
+    return pause_delay
+
+
+@requires_root
+def test_late_caller_caches_no_mode_past_lease_of_paused_node(cluster):
+    check_late_caller(cluster)

@@ -112,11 +112,11 @@ def test_stale_write_passes_fence_without_rule(create_cluster_without_rule, capf
 
 @requires_root
 def test_late_caller_of_paused_node_causes_stale_read_without_rule(create_cluster_without_rule):
-    # The pause must start within 1 s of the reply, because the node then ends the grant itself.
     with pytest.raises(AssertionError, match="stale mode"):
+        # An attempt does not count if the node has had the time to end the grant itself.
         for _ in range(5):
-            grants.test_late_caller_caches_no_mode_past_lease_of_paused_node(
-                create_cluster_without_rule("watchdog"))
+            if grants.check_late_caller(create_cluster_without_rule("watchdog")) < 1:
+                break
 
 
 @requires_root

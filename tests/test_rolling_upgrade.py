@@ -14,17 +14,17 @@ RELEASE_0_2_1 = WUTONG.parent / "wutong-0.2.1"
 FEATURE_LEVEL = 4
 
 
-@pytest.mark.parametrize("old_program, new_program, new_level", [
-    pytest.param(RELEASE_0_2_1, WUTONG, FEATURE_LEVEL, id="from_0_2_1",
+@pytest.mark.parametrize("old_program, new_program, initial_level, new_level", [
+    pytest.param(RELEASE_0_2_1, WUTONG, 2, FEATURE_LEVEL, id="from_0_2_1",
                  marks=requires_release(RELEASE_0_2_1)),
-    pytest.param(LAST_RELEASE, WUTONG, FEATURE_LEVEL, id="from_last_release",
+    pytest.param(LAST_RELEASE, WUTONG, FEATURE_LEVEL - 1, FEATURE_LEVEL, id="from_last_release",
                  marks=requires_release(LAST_RELEASE)),
-    pytest.param(WUTONG, NEXT_RELEASE, FEATURE_LEVEL + 1, id="to_next_release")])
+    pytest.param(WUTONG, NEXT_RELEASE, FEATURE_LEVEL, FEATURE_LEVEL + 1, id="to_next_release")])
 def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch, old_program,
-                                                     new_program, new_level):
+                                                     new_program, initial_level, new_level):
     monkeypatch.setattr(local_cluster, "WUTONG", old_program)
     cluster = create_cluster(4, disk_size="1G")
-    initial_level = cluster.get_status()["feature_level"]
+    assert cluster.get_status()["feature_level"] == initial_level
     load = RecordedLoad(cluster)
     files = {}
 
@@ -51,7 +51,7 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch
         assert "UPGRADE_INCOMPLETE" in str(cluster.get_status()["warnings"])
         replace_program(3, new_program, "kill")
     assert load.check_results(), load.failure_summary
-    assert cluster.get_status()["feature_level"] == new_level > initial_level
+    assert cluster.get_status()["feature_level"] == new_level
     assert "UPGRADE_INCOMPLETE" not in str(cluster.get_status()["warnings"])
 
     def check_refusal(message):
@@ -72,14 +72,14 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch
 def test_absent_workstation_does_not_keep_feature_level(create_cluster, monkeypatch):
     monkeypatch.setattr(local_cluster, "WUTONG", RELEASE_0_2_1)
     cluster = create_cluster(4, settings={"3:has_disk": False, "backfill_delay_seconds": 5})
-    initial_level = cluster.get_status()["feature_level"]
+    assert cluster.get_status()["feature_level"] == 2
     files = publish_files(cluster.mounts[3], "frame", (0, 5000, 300_000))
     cluster.stop_node(3)
     for index in range(3):
         cluster.stop_node(index)
         subprocess.run([WUTONG, "local", "start", cluster.directory, str(index)], check=True,
                        timeout=180)
-    wait_until(lambda: cluster.get_status()["feature_level"] == FEATURE_LEVEL > initial_level)
+    wait_until(lambda: cluster.get_status()["feature_level"] == FEATURE_LEVEL)
     monkeypatch.setattr(local_cluster, "WUTONG", WUTONG)
     cluster.start_node(3)
     verify_files(cluster.mounts[3], files)
