@@ -9,3 +9,7 @@ that a file of over 4 KiB is no lock, and that a name which `rename` has made is
 Committing everything only for empty or tiny files would have kept the speed, but is one more guess.
 
 **Tests.** `test_release_commits_mapped_stores_and_writes_of_other_processes` has a third process write again, as in 0.2.1; `test_removal_of_lock_file_by_peer_commits_writes_of_every_process`. Four of their cases fail on 0.3.0.
+
+**Cost.** A publish through an exclusively created name commits the node's other open files, and a peer's replacement or deletion of a cached frame does too.
+`mkstemp` of `wutong bench suite` fell to 0.88x, with [all fixes together](1908-cost-of-the-fixes.md). Its tasks share a process, so their files were committed before too, and this change's own share is not known.
+Those commits need no wait of their own, because the rename follows them in the same log; that is not built.

@@ -111,6 +111,7 @@ the [manual](../README.md#manual) describes the present.
 - [`fallocate` did not keep its space](1282-fallocate-stores-zeros.md)
 - [Tombstones and the share of logs on a full substitute](1283-tombstones-and-the-share-of-logs.md)
 - [Complete files of an NFS server in `wutong interrupted`](1321-synced-files-in-the-interrupted-list.md)
+- [Where a lost write is recorded](1910-lost-writes-in-the-inode.md)
 
 ### Disks, replication and repair
 
@@ -174,6 +175,13 @@ the [manual](../README.md#manual) describes the present.
 - [Readers of small directories stalled publishes after a maintenance](1840-readers-of-small-directories-in-maintenance.md)
 - [A routine survey still waits 100 ms for a vanished ephemeral node](1841-surveys-and-vanished-ephemeral-nodes.md)
 - [What still waits after a tenth of 600 nodes is lost](1842-what-waits-after-a-tenth-is-lost.md)
+- [Calls go around a broken link](2010-relayed-calls.md)
+- [One barrier for every question to all nodes](2011-one-barrier.md)
+- [One gate, in the map, decides whether a node may leave](2012-one-departure-gate.md)
+- [A stall stays with the calls that need the unavailable group](2013-stalls-stay-with-their-calls.md)
+- [Footprints are stored in blocks, not at the controller](2014-footprints-in-blocks.md)
+- [Bounds under overload, and a campaign that reaches a large farm's modes](2015-bounds-under-overload.md)
+- [The order of the work on partial failures](2016-order-of-the-availability-work.md)
 
 ### The kernel adapter
 
@@ -250,6 +258,10 @@ the [manual](../README.md#manual) describes the present.
 - [What snapshots, quotas and the surviving mount cost](1860-cost-of-snapshots-and-quotas.md)
 - [The independent check of the promises](1870-independent-check-of-the-promises.md)
 - [The final code on 400 and 600 machines](1880-proof-on-many-machines.md)
+- [Where the time goes on 430 machines, in release 0.3.0](1900-where-the-time-goes.md)
+- [The tests failed on a new machine, and five on an overloaded one](1901-tests-on-a-new-machine.md)
+- [What the fixes of release 0.3.1 cost](1908-cost-of-the-fixes.md)
+- [What a restart, a crash and a rejoin do with each piece of state](1941-audit-of-process-state.md)
 
 ## Single bugs
 
@@ -295,6 +307,11 @@ the [manual](../README.md#manual) describes the present.
 - [A fence dropped the mapped stores of a process without a lock](1540-mapped-files-that-a-former-holder-shares.md)
 - [`execve` ignored the descriptor that had created the program](1543-writers-register-at-a-lock-release.md)
 - [A placeholder replaced an outdated inode](1560-placeholder-over-outdated-metadata.md)
+- [A lock file that `mv` released lost an update](1902-every-release-commits-every-file.md)
+- [A former holder's orphan overwrote a peer's data](1903-tag-for-orphans.md)
+- [One NFS client's lost lock failed every client](1904-a-gateway-is-not-one-job.md)
+- [A crash or a stop forgot the names that may be locks](1933-lock-names-outlive-process.md)
+- [After a restart and a crash, a reader without a lock got `EIO`](1935-restart-marked-readers-as-holders.md)
 
 ### Controllers, membership and restores
 
@@ -368,6 +385,12 @@ the [manual](../README.md#manual) describes the present.
 - [A file that 0.2.0 rewrote after `accept-loss` gave `EIO`](1143-restored-file-gave-eio-after-upgrade.md)
 - [The last silent cases of restores](1460-rests-of-restores.md)
 - [A later map arrives after a takeover with a new key](1660-later-map-after-takeover-with-new-key.md)
+- [A mount that survived a crash also survived a restore of the cluster](1937-mount-outlived-restore.md)
+- [After a restore of the whole cluster, old file handles open other files (open)](1987-file-handles-after-a-restore.md)
+- [A cloud machine's token could make a controller, or revoke one](1991-token-scope.md)
+- [A controller that was restored with its earlier release deleted every snapshot and quota](1994-restore-with-earlier-release.md)
+- [A restore of the controllers ended the ephemeral nodes](1995-restore-ends-ephemeral-nodes.md)
+- [A restore or takeover ended every maintenance](1996-restore-ends-maintenance.md)
 
 ### Upgrades
 
@@ -481,6 +504,9 @@ the [manual](../README.md#manual) describes the present.
 - [`accept-loss` moved files that its preview did not list as affected](1144-preview-omitted-earlier-survivors.md)
 - [A displaced disk keeps its copy while a replica is damaged](1340-displaced-disk-keeps-last-valid-copy.md)
 - [File data in a damaged range is served](1344-file-data-in-a-damaged-range.md)
+- [A drain during a maintenance left closed files with one copy](1990-drain-and-past-write-sets.md)
+- [A repair almost stopped on a disk that was never idle](2030-repair-stopped-on-busy-disk.md)
+- [A resync starved a reader that started after it](2031-resync-starved-late-reader.md)
 
 ### Mounts and commands
 
@@ -538,6 +564,28 @@ the [manual](../README.md#manual) describes the present.
 - [A record whose attachment is gone stops the recovery](1341-record-without-attachment-stops-recovery.md)
 - [A write-back on a detached or covered mount dropped pinned pages](1402-write-back-on-a-detached-mount.md)
 - [Nested mounts after a kill of node, watchdog and aborter](1852-nested-mounts-after-a-triple-kill.md)
+- [A program that was saved through NFS could not run](1905-ganesha-kept-descriptors.md)
+- [An NFS client listed a shot directory as empty](1906-vanished-name-ends-an-nfs-listing.md)
+- [Three stalls around a restart or a crash](1938-restart-and-crash-stalls.md)
+- [`wutong rm --stdin` deleted the start of a truncated path](1970-rm-deleted-prefix-of-truncated-path.md)
+- [`wutong rm` followed a symbolic link that a user had swapped in](1971-rm-followed-replaced-directory.md)
+- [`wutong rm` deleted a link for `link/`, removed a named directory, and failed in deep trees](1972-rm-slash-named-directory-and-depth.md)
+- [The snapshot mount's inode numbers exceeded 2^53, and its file handles named other files](1974-numbers-of-the-snapshot-mount.md)
+- [The snapshot mount ignored `allows_other_users = false`](1975-snapshot-mount-admitted-other-users.md)
+- [Frames went to a subdirectory of the local directory](1976-subdirectories-of-the-local-directory.md)
+- [The deletion of a snapshot set a quiet directory's times to the present](1977-snapshot-deletion-changed-directory-times.md)
+- [On a full cluster, a snapshot's deletion deadlocked with a mapped writer](1978-snapshot-deletion-deadlocked-with-writer.md)
+- [`accept-loss` left a snapshot `ready` with zeros, and could not finish](1979-accept-loss-beside-a-snapshot.md)
+- [`accept-loss --dry-run` omitted the file of a lost map page, and the directory of lost buckets](1980-dry-run-omitted-paths.md)
+- [Quotas and `wutong du` counted the files of `/lost+found` in their old directories](1981-reattached-files-counted-in-old-directory.md)
+- [Snapshots held files that had entered or left an excluded directory](1982-snapshots-held-excluded-files.md)
+- [A peer's snapshot mount gave `ENOENT` after `create` had returned](1983-peer-lacked-a-created-snapshot.md)
+- [At 256 snapshots the schedule stopped, and no command said so](1984-schedule-stopped-at-the-limit.md)
+- [The incremental backup copied every file of the root again, and split their hard links](1985-incremental-backup-copied-the-root.md)
+- [A stalled reader of the snapshot mount could not be killed, and a dead mount could not be replaced](1986-stalled-and-dead-snapshot-mounts.md)
+- [A quota counted a tree twice, or stayed exceeded](1992-quota-totals.md)
+- [`quota set --files 20.000` set a limit of 20](1993-thousands-separator.md)
+- [Hard links let a file escape its quota, or stay in it](1997-quota-and-hard-links.md)
 
 ### Mapped files and the page cache
 
@@ -566,6 +614,10 @@ the [manual](../README.md#manual) describes the present.
 - [`fallocate` reserved nothing beyond the size](1521-zeros-beyond-the-size.md)
 - [A write-back broke the lease on a created file, and dropped its pages](1600-lease-on-a-created-and-mapped-file.md)
 - [A snapshot's deletion must outlive the cluster map](1720-snapshot-deletions-outlive-the-map.md)
+- [Confirmed mapped stores became zeros while a file grew](1907-stores-into-a-growing-page.md)
+- [A restart dropped a mapped store under a byte-range lock](1931-restart-dropped-locked-store.md)
+- [Mappings and `sendfile` showed old bytes and sizes around a restart](1934-old-pages-and-sizes-around-restart.md)
+- [A crash killed the readers of an unrelated file with `SIGBUS`](1936-crash-failed-unrelated-page-fills.md)
 
 ### Directories and names
 
@@ -612,6 +664,8 @@ the [manual](../README.md#manual) describes the present.
 - [A late revalidation gave a directory's wrong name a timeout](1620-late-revalidation-of-a-former-name.md)
 - [A rename that waits for peers must block its target's directory](1821-entry-of-a-pending-rename.md)
 - [A rename after a crash published an empty file](1851-rename-after-a-crash.md)
+- [A rename that waits for peers left its old entries valid](1950-a-waiting-rename-ends-its-old-entries.md)
+- [A directory's file handle opened another directory after a crash](1973-alias-id-named-another-directory.md)
 
 ### Writes, the log and syncing
 
@@ -689,6 +743,14 @@ the [manual](../README.md#manual) describes the present.
 - [A close stalls for seconds beside another writer's registration](1663-close-waits-for-writer-registration.md)
 - [A `sync` ended the redundancy check of a later `close`](1760-sync-ended-the-check-of-a-close.md)
 - [A `sync` in CPython's tests failed a neighbouring test](1882-sync-in-the-cpython-tests.md)
+- [Jobs published partial files after a crash](1911-partial-file-published-after-crash.md)
+- [`fsync` and an NFS COMMIT confirmed a file that a crash had emptied](1912-fsync-confirmed-lost-writes.md)
+- [A crash failed writers that had lost nothing, and later jobs' stores](1913-flushed-writers-outlive-a-crash.md)
+- [`wutong interrupted` omitted a file whose first write was lost](1914-first-write-was-not-listed.md)
+- [After a restart, `close` returned with one copy](1930-restart-ended-flush-period.md)
+- [After a restart or a rejoin, a node overwrote a program that a peer ran](1932-unannounced-writers.md)
+- [An orderly stop listed closed files as interrupted](1939-stop-listed-closed-files.md)
+- [A child process, a reader's lock or `fallocate` left a closed file with one copy](1940-any-flush-ended-the-check.md)
 
 ### Other
 
