@@ -52,6 +52,20 @@ The first table is from that commit. The others are from the same patch, or a na
 
 Relaying is what ends the stall. Demotion adds little to the rate, but takes the faulty nodes out of the p99. It also raised the longest publish, presumably while masters move.
 
+**With CPU time, that prototype collapsed.** `WUTONG_CALL_COST_US=3000` charges each remote call 3 ms at its caller, which keeps a node about a third busy without a fault. The load and fault are those of the last table, with one seed each.
+
+| | Longest, s | p99, s | Rate, % | Fences | Probes of searches; of samples |
+| --- | --- | --- | --- | --- | --- |
+| 128 nodes, 10 s: relay; relay and demotion | 1.0; 1.8 | 0.53; 0.58 | 93; 77 | 0 | |
+| 400 nodes: relay | 1.2 | 0.55 | 86 | 0 | 41,000; 0 |
+| Relay and demotion | **19.2** | 18.0 | **7** | 0 | 1,127,000; 270,000 |
+| The same, without controllers as relays | 18.1 | 15.1 | 13 | 13, of them 12 healthy | 236,000; 527,000 |
+| **Relay and demotion, with three limits** | **1.9** | 0.42 | **88** | 0 | 57,000; 102,000 |
+
+The limits are not in the commit. They are a pause of 5 s after each sample, and two token buckets: a node sends 20 probes a second on other paths than the present one, and a relay forwards 50 probes a second. Each has a burst of one second's worth.
+They were tried only together. The likely cause is a feedback: samples and moving masters make nodes late, late nodes start searches, and searches make them later. So **the limits are part of the design**, and on busy machines demotion gains almost nothing.
+It is kept because a marked node must not serve as a relay or regain roles, and it lands after relaying, as a separate step that can be measured alone.
+
 | Harder cases: 32 nodes, relay and demotion; one seed unless stated | Longest, s | Rate, % | Fences |
 | --- | --- | --- | --- |
 | Half, three quarters, nine tenths or all of the links to storage nodes fail. Today, with all: 39.9 s and 1%. | 0.5 to 0.6 | 99 | 0 |
@@ -80,7 +94,7 @@ With the prototype, 150 seeds of the fault campaign from 400,000,000 passed, and
 - **The old detector evicted a node whose calls were being relayed**, in a run of that state with half of the links down. Its timers presumably race the search.
 - **A silence of 100 ms** sent 1.7% more calls without a fault. A lock master holds a response for up to 200 ms, and with 250 ms no probe was sent.
 - **Delay spikes change routes**: about 700 times in 40 s, at no cost in rate. Without a return to the direct path, 15% of the calls were then relayed, and today's slow-node detector demoted a healthy node. With it, 6%.
-- **Sampling after each change of a route** made 23% of all calls at 400 nodes. The design limits it.
+- **Sampling after each change of a route** made 23% of all calls at 400 nodes, and looked harmless until CPU time was charged. Nor did 32 nodes show the collapse. Test each step at 400 nodes with CPU time.
 - I expected that detecting each link separately would halve the rate at 400 nodes, and that a node would need one fixed relay. It cost 10%.
 
 | Only reasoned | Why not |
@@ -108,7 +122,7 @@ The prototype has these, except where marked †. A *route* belongs to one peer 
 
 1. **Silence.** Calls are pending and nothing has been answered for T, or a call has failed with `kUnavailable`. T is 250 ms in the foreground, and otherwise 750 ms. † Any received bytes or handshake step restart T, and time in the sender's own window does not count. Otherwise a saturated link would lose its transfers again and again.
 2. **Search.** Probe the present path. After T/2, also probe through three random storage nodes that are not demoted, and the direct path if it is not the present one. After another T/2, add three more and the controllers. Two further rounds follow at longer intervals, and then it starts again.
-   † Probes on other paths have 10 KiB. Prefer nodes with an open connection, other failure domains than both ends', and standbys to the active controller. A node runs at most 32 searches at once.
+   † Probes on other paths have 10 KiB. Prefer nodes with an open connection, other failure domains than both ends', and standbys to the active controller. A node sends at most 20 probes a second on other paths, and a relay forwards at most 50; the measurements show why.
 3. **Change** only if another path has answered, and the present one still has not T/2 later. A paused or busy peer answers on neither, so this needs no rule about congestion. The route's pending calls fail with `kUnavailable`, and callers repeat them as after a reset.
    A direct connection is closed, † with `SO_LINGER` 0. A change in the foreground moves the peer's other channels too.
 4. **Return.** A route in use probes the direct path every 2 s, and returns when no call is pending. † If that moment does not come within 10 s, it fails the calls; a watch of the map is always pending.
@@ -121,8 +135,8 @@ A call that has failed may still arrive after a later one. That happens today af
 
 ## Demotion
 
-A node that has changed a route samples its links, at most every 5 s: one direct probe to each of 64 random storage nodes that are not impaired, with 0.5 s to answer. † A failure counts only if that peer answers through a relay, so dead and slow peers do not.
-Heartbeats carry the numbered result. The controller marks the node after † two consecutive samples with over 15% of failures, and at least two; the second follows at once. At most a quarter of the storage nodes are marked, the worst first.
+A node that has changed a route samples its links, † at most every 5 s: one direct probe to each of 64 random storage nodes that are not impaired, with 0.5 s to answer. † A failure counts only if that peer answers through a relay, so dead and slow peers do not.
+Heartbeats carry the numbered result. The controller marks the node after † two consecutive samples with over 15% of failures, and at least two; the second follows at once. At most a quarter of the storage nodes are marked, the worst first. † The controller marks at most 8 a second, because each mark moves 16 masters.
 
 With an eighth of the nodes faulty, a healthy node has 3% of broken links. One sample marks it with a chance of 3 × 10^-5, and finds a faulty node with 97%. Marked nodes leave the samples, so a healthy node's share then falls further.
 
@@ -176,7 +190,7 @@ etcd's own connections are not relayed, so broken links between controllers rema
 | --- | --- |
 | No fault | Measured at 32 nodes: no probe in 40 s; 80 among 109,000 calls when half busy. Each call gains a list entry and a clock read, which was not timed. A node has at most five routes of about 100 bytes for each peer. |
 | Connections to controllers | 6,000 more; 2,000 at each |
-| The target's fault | Measured at 400 nodes: 3.6% of the calls were relayed, each with one more hop. There were 1.2 changes of route and 7 probes a second for each node. Calculated: samples add at most 13 calls a second for each node, or 26,000 in all. |
+| The target's fault | Measured at 400 nodes, without CPU time: 3.6% of the calls were relayed, each with one more hop. There were 1.2 changes of route and 7 probes a second for each node. Calculated: samples add at most 13 calls a second for each node, or 26,000 in all. |
 | One node dies | Measured at 32 nodes: 16 probes for each node until the fence. Calculated for 2,000 callers: 32,000 in 3 s, of which each controller forwards 2,000 just when it must fence. So the active one refuses to forward to a node whose heartbeat is late, and that answer suspends the search for 1 s. |
 | A relay's new connections | A node without a disk has few. Each search may open three from relays to it. |
 
@@ -194,8 +208,8 @@ The promise "if two nodes cannot reach each other, one is evicted" becomes "thei
 | Step | After | Files | Test |
 | --- | --- | --- | --- |
 | R1 | The schema | New `rpc/route_table.*` and `rpc/call_forwarder.*`; `rpc/rpc_endpoint.cc`; `security/node_authenticator.cc`. Unused until it is given relays. | New `rpc/route_test.cc`: rules 1 to 5; order; a relay's death; a saturated link changes no route; a refused method and destination |
-| R2 | R1 | New `member/relay_selector.*`; `member/cluster_member.cc`, `member/peer_monitor.cc`, `member/join.cc`. Reports wait for the search. **This step meets the target's rate and stall.** | `LinkFailureTest` loses its expected failure, and gains the rate, the fences and the harder cases; the same on real processes; a cluster with 0.3.0 |
-| R3 | The schema | New `member/link_sampler.*`, `controller/link_state_tracker.*`; `IsDemoted` is part of the schema | New `cluster_testing/link_sample_test.cc`: both directions; dead peers; a failover; no mark under delay spikes |
+| R2 | R1 | New `member/relay_selector.*`; `member/cluster_member.cc`, `member/peer_monitor.cc`, `member/join.cc`. Reports wait for the search. **This step meets the target's rate and stall.** | `LinkFailureTest` loses its expected failure, and gains the rate, the fences and the harder cases; 400 nodes with CPU time; the same on real processes; a cluster with 0.3.0 |
+| R3 | The schema | New `member/link_sampler.*`, `controller/link_state_tracker.*`; `IsDemoted` is part of the schema | New `cluster_testing/link_sample_test.cc`: both directions; dead peers; a failover; no mark under delay spikes. At 400 nodes with CPU time, the rate must not fall below R2's. |
 | R4 | R2, R3, [G1](2012-one-departure-gate.md#steps) | `controller/failure_detector.*`; new `controller/eviction_policy.*`, `controller/legacy_eviction.*` | The twins; a wrong MTU on both replicas of a group; 100 cloud nodes without a route; a round trip of 1.2 s |
 | R5 | R4, G3 | `edits/probation.cc`, `edits/write_sets.cc`, the admission in `controller/active_controller.cc` | `impaired_node_gains_no_role`; a merge from a marked node |
 | R6 | | New `controller/availability_log.*`; `monitor/` | The log's lines and the warning |

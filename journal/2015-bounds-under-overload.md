@@ -18,6 +18,8 @@ A node that falls behind is sent more work, and its heartbeats wait in the same 
 | A slow controller | After 0.9 s, heartbeats double and go to all controllers. After a failed watch they start 10 ms apart. Other calls repeat every 200 ms. |
 | A slow peer | After 0.45 s, each waiting caller opens a new TLS connection to it. |
 
+The prototype of [entry 2010](2010-relayed-calls.md#measurements) shows the danger: without CPU time, it kept 97% of the rate at 400 nodes, and with it 7%, until its probes had limits.
+
 The tests cannot see any of this. The simulation charges no CPU time, the campaign has 3 to 9 nodes, and production has modes that start at 24 disks (footprints), 30 nodes (deferred lock messages),
 40 (delayed and relayed home writes), and 64 and 128 (more stripes). With 300 µs charged for each task in a patched simulation, one fence took 18 to 27 epochs instead of 4 to 7.
 

@@ -34,4 +34,4 @@ With fewer engineers, the order by gain is R1 and R2, B1 to B4, G1 to G4, S1 to 
 ## The end
 
 On at least 400 busy machines, with every acknowledged file read back: partial link failures at 10 publishes a second each, and each [single fault](../docs/scale.md#faults-at-peak-load) at peak load, with no stall of 6 s.
-Only then does the exception for saturated machines leave the promises. Three results could change a design, so measure them early: relayed bulk traffic on saturated links (R1), the round trip at a group's first use (B6), and the flush for a new footprint entry (F4).
+Only then does the exception for saturated machines leave the promises. R2 and R3 need O1's CPU time for their tests: without it, the prototype hid a collapse. Three further results could change a design, so measure them early: relayed bulk traffic on saturated links (R1), the round trip at a group's first use (B6), and the flush for a new footprint entry (F4).
