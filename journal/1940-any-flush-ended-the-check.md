@@ -20,6 +20,6 @@ Only a writer's `fsync`, a synchronous write, or the release of the last writabl
 
 **Left.** Bytes that a peer has moved into its own blocks are checked only until the next flush.
 
-**Test.** `LostReplicaTest` with `kCloseAfterFlush` and `kCloseAfterFlushAndRestart`.
+**Test.** `LostReplicaTest` with `kCloseAfterFlush`, `kCloseAfterFlushAndRestart`, `kCloseAfterReaderSync` and `kPeerSyncAfterFlush`.
 
 **Cost.** A publish moves one vector and one string, and adds no request or flush. After a failure, the first flush of a file that is locked or closed often, and never synced, rewrites its affected blocks since the open.

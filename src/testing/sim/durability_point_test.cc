@@ -237,6 +237,8 @@ enum class FlushCall : uint8_t {
   kCloseAfterSynchronize,  // As for `wutong fsck`, or for a restart that is refused.
   kCloseAfterFlush,        // As by a child process that has inherited the descriptor.
   kCloseAfterFlushAndRestart,
+  kCloseAfterReaderSync,
+  kPeerSyncAfterFlush,
 };
 
 class LostReplicaTest : public DurabilityPointTest,
@@ -269,7 +271,8 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
   farm_.Call(kWriter, &PathClient::Write, handle, 2 * fs::kPageSpan, "end");
   farm_.RunFor(10s);
   const bool restarts = std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterFlushAndRestart;
-  if (restarts || std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterFlush) {
+  if (restarts || std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterFlush ||
+      std::get<FlushCall>(GetParam()) == FlushCall::kPeerSyncAfterFlush) {
     ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Flush(handle)));
   }
   if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterSyncAll) {
@@ -286,6 +289,8 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
     ASSERT_TRUE(farm_.WaitUntilHealthy());
   } else if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterSynchronize) {
     ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetNode(kWriter)->Synchronize()));
+  } else if (std::get<FlushCall>(GetParam()) == FlushCall::kCloseAfterReaderSync) {
+    ASSERT_EQ(SyncPath(path), 0);
   }
   KillReplica(GetBlockNumber(path));
   ASSERT_EQ(CountCopies(GetBlockNumber(path)), 1);
@@ -297,10 +302,12 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
     case FlushCall::kCloseAfterUpgrade:
     case FlushCall::kCloseAfterSynchronize:
     case FlushCall::kCloseAfterFlush:
+    case FlushCall::kCloseAfterReaderSync:
     case FlushCall::kCloseAfterFlushAndRestart:
       farm_.Call(kWriter, &PathClient::Close, handle);
       break;
     case FlushCall::kPeerSync:
+    case FlushCall::kPeerSyncAfterFlush:
       EXPECT_EQ(SyncPath(path, kPeer), 0);
       break;
     case FlushCall::kSync:
@@ -336,16 +343,16 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
 
 INSTANTIATE_TEST_SUITE_P(
     AllBlocks, LostReplicaTest,
-    testing::Combine(testing::Values(LostBlock::kData, LostBlock::kMapPage, LostBlock::kInode,
-                                     LostBlock::kInlineEntry, LostBlock::kBucket),
-                     testing::Values(FlushCall::kClose, FlushCall::kRename,
-                                     FlushCall::kSynchronousWrite, FlushCall::kPeerSync,
-                                     FlushCall::kSync, FlushCall::kSyncAll, FlushCall::kLink,
-                                     FlushCall::kExchange, FlushCall::kUnlock,
-                                     FlushCall::kCloseAfterSyncAll, FlushCall::kCloseAfterRestart,
-                                     FlushCall::kCloseAfterUpgrade,
-                                     FlushCall::kCloseAfterSynchronize, FlushCall::kCloseAfterFlush,
-                                     FlushCall::kCloseAfterFlushAndRestart)));
+    testing::Combine(
+        testing::Values(LostBlock::kData, LostBlock::kMapPage, LostBlock::kInode,
+                        LostBlock::kInlineEntry, LostBlock::kBucket),
+        testing::Values(FlushCall::kClose, FlushCall::kRename, FlushCall::kSynchronousWrite,
+                        FlushCall::kPeerSync, FlushCall::kSync, FlushCall::kSyncAll,
+                        FlushCall::kLink, FlushCall::kExchange, FlushCall::kUnlock,
+                        FlushCall::kCloseAfterSyncAll, FlushCall::kCloseAfterRestart,
+                        FlushCall::kCloseAfterUpgrade, FlushCall::kCloseAfterSynchronize,
+                        FlushCall::kCloseAfterFlush, FlushCall::kCloseAfterFlushAndRestart,
+                        FlushCall::kCloseAfterReaderSync, FlushCall::kPeerSyncAfterFlush)));
 
 }  // namespace
 }  // namespace wutong::sim

@@ -182,7 +182,10 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     }
     CO_TRY(flushed);
   }
-  if (request.is_synchronous) file.unflushed_name.reset();
+  if (request.is_synchronous) {
+    file.unflushed_name.reset();
+    file.unflushed_blocks.ForgetFlushedBlocks();
+  }
   co_return offset;
 }
 
@@ -205,6 +208,7 @@ Task<Result<>> SyncFile(Session& session, Handle& handle) {
     co_return MakePosixError(EIO);
   }
   session.write_marks.RecordSync(file);
+  if (handle.is_writable) file.unflushed_blocks.ForgetFlushedBlocks();
   co_return handle.ReportDroppedChanges();
 }
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "fs/caching/possible_holders.h"
+#include "fs/files/redundancy.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -14,7 +15,9 @@ Task<Result<FlushFileRequest::Response>> HandleFlushFile(Session& session,
                                                          rpc::CallHeader /*header*/,
                                                          FlushFileRequest request) {
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(request.inode);
-  if (!file || !file->NeedsFlush()) co_return FlushFileRequest::Response{};
+  if (!file || !PrepareRequestedFlush(session.membership.GetMap(), *file)) {
+    co_return FlushFileRequest::Response{};
+  }
   if (file->fence_state != FenceState::kCurrent) {
     co_return MakeError(ErrorCode::kUnavailable, "inode {} is being revalidated", request.inode);
   }

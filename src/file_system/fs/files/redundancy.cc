@@ -126,6 +126,12 @@ void RestoreFlushedName(const cluster::ClusterMap& map, OpenFile& file) {
   }
 }
 
+bool PrepareRequestedFlush(const cluster::ClusterMap& map, OpenFile& file) {
+  file.unflushed_blocks.RestoreFlushedBlocks(map);
+  RestoreFlushedName(map, file);
+  return file.NeedsFlush() || file.unflushed_blocks.NeedsUnknownBlockCheck(map.epoch);
+}
+
 Task<Result<>> RestoreMovedData(Session& session, OpenFile& file, CachedInode* pinned) {
   if (file.unflushed_blocks.NeedsUnknownBlockCheck(session.membership.GetMap().epoch)) {
     const Result<> result = co_await ResolveUnknownBlocks(session, file, pinned);

@@ -15,6 +15,8 @@ Task<Result<>> RestoreNameRedundancy(Session& session, OpenFile& file);
 // These move the file's name to and from UnflushedBlocks::State::flushed_name.
 void MarkNameFlushed(OpenFile& file);
 void RestoreFlushedName(const cluster::ClusterMap& map, OpenFile& file);
+// Like OpenFile::NeedsFlush, but also true if what the file has flushed needs another check.
+bool PrepareRequestedFlush(const cluster::ClusterMap& map, OpenFile& file);
 
 // A peer's commit can move this node's unflushed bytes into its own blocks. So if a peer has
 // written the inode, this rewrites the windows of those bytes that use any group which has lost

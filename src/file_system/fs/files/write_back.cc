@@ -272,7 +272,6 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
     } else {
       if (kind == FlushKind::kRequested && sequence == file.last_sequence) {
         file.unflushed_blocks.MarkFlushed(map);
-        if (pinned != nullptr) file.unflushed_blocks.ForgetFlushedBlocks();  // A synchronous write.
       }
       break;
     }

@@ -32,7 +32,6 @@ void WriteMarks::MarkFile(Change& change, OpenFile& file) {
 }
 
 void WriteMarks::RecordSync(OpenFile& file) {
-  file.unflushed_blocks.ForgetFlushedBlocks();
   if (file.is_synced || file.failure_count > 0 || file.buffer.HasUncommittedData() ||
       file.mark_pin_count > 0)
     return;

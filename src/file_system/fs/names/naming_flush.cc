@@ -1,5 +1,7 @@
 #include "fs/names/naming_flush.h"
 
+#include "fs/files/redundancy.h"
+
 #include <algorithm>
 #include <ranges>
 
@@ -22,8 +24,8 @@ Task<Result<bool>> NamingFlush::FlushFile(NameLocks& names, CachedInode& cached)
   if (file) CO_TRY(file->CheckNoDroppedChanges());  // Its error names the cause.
   CO_TRY(session_.lost_writes.CheckNoLoss(cached));
   if (!file) co_return true;
-  file->unflushed_blocks.RestoreFlushedBlocks(session_.membership.GetMap());
-  const bool needs_flush = file->NeedsFlush() && flushed_inodes_.insert(file->inode).second;
+  const bool needs_flush = PrepareRequestedFlush(session_.membership.GetMap(), *file) &&
+                           flushed_inodes_.insert(file->inode).second;
   if (needs_flush) {
     names.Unlock();
     CO_TRY(co_await session_.write_back.Flush(*file));
