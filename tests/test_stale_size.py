@@ -2,11 +2,8 @@
 
 import fcntl
 import os
-import time
 
 import pytest
-
-REFRESH_TIMEOUT = 1
 
 
 @pytest.mark.parametrize("is_quiet", [False, True])
@@ -17,12 +14,8 @@ def test_sendfile_has_append_that_peer_has_closed(directories, tmp_path, is_quie
             fcntl.flock(source, fcntl.LOCK_SH)
         assert all(os.pread(source.fileno(), 10, 0) == b"first" for _ in range(100))
         for expected_size in range(10, 60, 5):
-            start_time = time.monotonic()
             with (directories[1] / "log").open("ab") as log:
                 log.write(b"later")
-            # Starved threads of other tests can prolong a grace period beyond the peer's wait.
-            if is_quiet and time.monotonic() - start_time >= REFRESH_TIMEOUT:
-                os.fstat(source.fileno())
             assert os.sendfile(copy.fileno(), source.fileno(), 0, 1000) == expected_size
 
 
