@@ -47,6 +47,10 @@ class ReaderRefreshTest : public testing::Test {
     EXPECT_TRUE(farm_.WaitForCall(call));
     EXPECT_TRUE(file_.inode->pages.empty());
   }
+  Task<bool> StartDrop() {
+    farm_.GetMount().GetDispatcher().InvalidateInode(GetInode());
+    co_return true;
+  }
   Task<bool> UnlockPage() {
     locked_page_->filled.Set();
     co_return true;
@@ -105,11 +109,13 @@ TEST_F(ReaderRefreshTest, DropSkipsStalledFill) {
   const auto fill = farm_.StartTask(
       kMountedNode,
       farm_.GetKernel().SendRequest(farm_.GetThread(), FUSE_READ, file_.inode->node, arguments));
+  farm_.RunFor(10ms);
+  farm_.RunTask(kMountedNode, StartDrop());  // It follows the start of the fill.
   EXPECT_TRUE(farm_.WaitForCall(farm_.StartTask(kPeer, GetPeer().Flush(writer_))));
   EXPECT_FALSE(file_.inode->pages.contains(kPageSize));
   ASSERT_FALSE(fill->has_value());
 
-  // The first drop has not reached the skipped page, so the next change needs its own.
+  // The earlier drops have not reached the skipped page, so the next change needs its own.
   WriteOnPeer(kPageSize);
   ASSERT_TRUE(farm_.WaitForCall(fill));
   WriteOnPeer(0);

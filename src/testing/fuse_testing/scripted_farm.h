@@ -23,6 +23,7 @@ class ScriptedMount {
   ~ScriptedMount() { file_system_.SetKernelCache(nullptr); }
 
   ModelKernel& GetKernel() { return kernel_; }
+  RequestDispatcher& GetDispatcher() { return *dispatcher_; }
   const ConnectionState& GetState() const { return state_; }
   // Requires that no request is in progress, and that no file is open.
   void ReplaceDispatcher() {
