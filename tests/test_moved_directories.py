@@ -37,10 +37,14 @@ def open_directory(path):
 
 
 def move_without_refresh(source, target):
-    """Leaves the entries of other kernels in place. The change of group revokes the name lock, so
-    the rename finds no node to refresh."""
-    os.chown(source, -1, os.getgid())
+    """Leaves the entries of other kernels in place. A failed rename revokes the name lock, so the
+    next one finds no node to refresh."""
+    nonempty_directory = source.with_name("nonempty")
+    (nonempty_directory / "child").mkdir(parents=True)
+    assert get_errno(source.rename, nonempty_directory) == errno.ENOTEMPTY
     source.rename(target)
+    (nonempty_directory / "child").rmdir()
+    nonempty_directory.rmdir()
 
 
 @pytest.fixture(params=[os.rename, move_without_refresh], ids=["refresh", "no_refresh"])
