@@ -15,3 +15,6 @@ That makes a guest's starvation less likely, but not impossible. `-icount` would
 The late caller's negative control still needs the node's pause to start within 1 s of its reply. It repeats only an attempt that has missed that time. Five unconditional attempts, as its two siblings have, were judged less strict by an independent check.
 
 **Also found.** The only test of an upgrade by `node restart` under load was skipped by default. It now runs alone in CI, from the real release 0.3.0 too, and with a rollback.
+
+`test_stopped_controller_votes_at_once_after_another_has_died` once hung for 20 minutes. A thread of its load had a file open when the quorum ended, and the forked `wutong local start` waited in the `close` of that inherited descriptor.
+Starting the node from another shell released it. `PublishLoad` now makes the same calls in worker processes.

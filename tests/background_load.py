@@ -1,12 +1,13 @@
 """Loads that run in threads for the duration of a block. Every call must succeed."""
 
 import contextlib
+import functools
 import os
 import random
 import tempfile
 import threading
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 
@@ -41,6 +42,14 @@ def generate_contents(name):
     return generator.randbytes(generator.choice((100, 20_000, 300_000)))
 
 
+def publish_file(directory, peer_directory, name, deletes_file):
+    (directory / f".{name}").write_bytes(generate_contents(name))
+    (directory / f".{name}").rename(directory / name)
+    assert (peer_directory / name).read_bytes() == generate_contents(name)
+    if deletes_file:
+        (peer_directory / name).unlink()
+
+
 class PublishLoad:
     """Each mount publishes files in one directory. Another reads them, and deletes half of them."""
 
@@ -50,20 +59,26 @@ class PublishLoad:
         self._names = set()
         self._file_counts = [0] * len(mounts)
 
+    @contextlib.contextmanager
     def run_publishers(self):
-        return repeat_in_background(self._publish_file, range(len(self._mounts)), interval=0.01)
+        """The calls run in other processes. Otherwise a command that ends a stall would inherit a
+        stalled descriptor, and wait in its close."""
+        executor = ProcessPoolExecutor(len(self._mounts))
+        executor.submit(int).result()  # Forks the workers before any thread starts.
+        try:
+            with repeat_in_background(functools.partial(self._publish_file, executor),
+                                      range(len(self._mounts)), interval=0.01):
+                yield
+        finally:
+            executor.shutdown(wait=False)
 
-    def _publish_file(self, index):
-        directory = self._mounts[index] / self._directory
-        peer_directory = self._mounts[index - 1] / self._directory
+    def _publish_file(self, executor, index):
         self._file_counts[index] += 1
         name = f"{index}-{self._file_counts[index]}"
-        (directory / f".{name}").write_bytes(generate_contents(name))
-        (directory / f".{name}").rename(directory / name)
-        assert (peer_directory / name).read_bytes() == generate_contents(name)
-        if self._file_counts[index] % 2 == 0:
-            (peer_directory / name).unlink()
-        else:
+        deletes_file = self._file_counts[index] % 2 == 0
+        executor.submit(publish_file, self._mounts[index] / self._directory,
+                        self._mounts[index - 1] / self._directory, name, deletes_file).result()
+        if not deletes_file:
             self._names.add(name)
 
     def verify_files(self, mount):
