@@ -14,6 +14,9 @@ On a local disk the window is microseconds. Here the lookup of a file that is be
 
 The placeholder answers only a thread of the [gateway](1904-a-gateway-is-not-one-job.md), for a name of its latest READDIR, while that handle is open.
 
+**Result.** With Linux 6.1's client and BusyBox in an emulated guest, 16 of 16 listings had all 300 frames, over NFS 4.2 and over NFS 3 with `nordirplus`, while a peer kept replacing 20 names.
+When it added 40 names a second instead, the first four listings of each version were complete, and the later ones exceeded the test's 20 s. The growing directory probably explains that, since BusyBox calls `lstat` on each name.
+
 **What remains.** With NFS 4, Ganesha then opens each entry, and reports `ESTALE` for this one. A client that requests no `rdattr_error` gets that error for the listing, as it would beside a local deletion. I had expected the placeholder to satisfy libnfs too.
 A listing during which the node restarts can still end early.
 

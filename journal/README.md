@@ -618,6 +618,8 @@ the [manual](../README.md#manual) describes the present.
 - [A restart dropped a mapped store under a byte-range lock](1931-restart-dropped-locked-store.md)
 - [Mappings and `sendfile` showed old bytes and sizes around a restart](1934-old-pages-and-sizes-around-restart.md)
 - [A crash killed the readers of an unrelated file with `SIGBUS`](1936-crash-failed-unrelated-page-fills.md)
+- [Mappings and copies gave old bytes and sizes after a peer's `close`](1951-close-waits-for-the-readers-kernels.md)
+- [A refresh of a peer's kernel gave up too easily](1952-refreshes-have-no-timeout.md)
 
 ### Directories and names
 

@@ -127,6 +127,24 @@ def test_reservation_protects_contents_of_local_directory(cluster):
 
 
 @requires_root
+@pytest.mark.xfail(reason="a symbolic link takes no flag", strict=True, raises=AssertionError)
+def test_reservation_prevents_write_through_link_in_local_directory(cluster, tmp_path):
+    mount = cluster.mounts[1]
+    cluster.stop_node(1)
+    run_wutong("umount", mount)
+    (mount / "shots").symlink_to(tmp_path)
+    reserve_arguments = ["reserve-mount-point", "--config", cluster.get_config_path(1)]
+    try:
+        run_wutong(*reserve_arguments)
+        run_command("umount", "--no-canonicalize", mount)
+        write_errno = get_errno((mount / "shots/frame").write_text, "new")
+    finally:
+        run_wutong(*reserve_arguments)
+        run_wutong("umount", mount)
+    assert write_errno != 0, "the frame has gone to local disk"
+
+
+@requires_root
 def test_reservation_leaves_own_disk_writable(local_directory):
     mount, config = local_directory / "srv", local_directory / "wutong.toml"
     mount.mkdir()

@@ -210,6 +210,14 @@ def test_truncated_list_deletes_no_other_path(tmp_path, options, terminator):
             assert result.returncode == 1 and "follows it" in result.stderr
 
 
+@pytest.mark.xfail(reason="an editor may omit the last line break too", strict=True,
+                   raises=AssertionError)
+def test_truncated_line_of_removed_file_deletes_no_other_file(tmp_path):
+    (tmp_path / "frame.1").touch()
+    run_wutong("rm", "--stdin", cwd=tmp_path, check=False, input="frame.1.tmp\n"[:7])
+    assert (tmp_path / "frame.1").exists()
+
+
 @pytest.mark.parametrize("text, names, expected_names", [
     ("a\r\nb\r\n", ["a", "a\r", "b"], ["a", "a\r"]),
     ("\ufeffa\nb\n", ["a", "\ufeffa", "b"], ["a", "\ufeffa"]),

@@ -178,6 +178,16 @@ def test_inode_numbers_are_distinct_as_doubles(cluster, snapshot_directory):
     assert all(entry.inode() == numbers[Path(entry)] for entry in os.scandir(first))
 
 
+@pytest.mark.xfail(reason="all snapshots share one st_dev", strict=True, raises=AssertionError)
+def test_unchanged_file_has_one_inode_number(cluster, snapshot_directory):
+    farm = cluster.mounts[0]
+    (farm / "frame").touch()
+    for name in ("first", "second"):
+        run_wutong("snapshot", "create", farm, name)
+    run_wutong("snapshot", "mount", farm, snapshot_directory)
+    assert len({path.stat().st_ino for path in snapshot_directory.glob("*/frame")}) == 1
+
+
 def test_time_of_root_changes_with_its_entries(cluster, snapshot_directory):
     farm = cluster.mounts[0]
     run_wutong("snapshot", "mount", farm, snapshot_directory)
