@@ -18,6 +18,9 @@ Only a writer's `fsync`, a synchronous write, or the release of the last writabl
 | Give the checked blocks the present epoch | A substitute that has joined since would count as having them. |
 | Keep them across `fsync` too | After one failure, the next `fsync` of a database or a disk image would rewrite all that it has ever written to the affected groups. |
 
+**What failed.** At first the second set also had the zeros of `fallocate`. On a full cluster with a failed node, `close` then waited without end for the space to rewrite them, and `appends_preallocated_writes_are_dropped` hung.
+Those blocks hold no written byte, so only the flush of `fallocate` itself checks them.
+
 **Left.** Bytes that a peer has moved into its own blocks are checked only until the next flush.
 
 **Test.** `LostReplicaTest` with `kCloseAfterFlush`, `kCloseAfterFlushAndRestart`, `kCloseAfterReaderSync` and `kPeerSyncAfterFlush`.

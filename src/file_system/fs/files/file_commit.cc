@@ -176,7 +176,12 @@ Task<Result<uint64_t>> FileCommit::RewriteMetadata(uint64_t offset) {
 }
 
 Task<Result<uint64_t>> FileCommit::StoreZeros(const ByteRanges& zeros) {
-  return RewriteWindows(SelectWindows(zeros, cached_.inode.inline_data, max_page_count_));
+  const Buffer& inline_data = cached_.inode.inline_data;
+  std::vector<WindowWrite> windows = SelectWindows(zeros, inline_data, max_page_count_);
+  for (WindowWrite& window : windows) {
+    window.is_preallocation = window.offset > 0 || inline_data.empty();
+  }
+  return RewriteWindows(std::move(windows));
 }
 
 Task<Result<>> FileCommit::PrepareHole(const FileMap& map, ByteRange hole) {

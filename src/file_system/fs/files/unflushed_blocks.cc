@@ -1,5 +1,6 @@
 #include "fs/files/unflushed_blocks.h"
 
+#include <functional>
 #include <set>
 
 #include "base/safety_rules.h"
@@ -38,7 +39,8 @@ void MergeEntry(std::vector<WrittenBlocks>& entries, const cluster::ClusterMap& 
                 const WrittenBlocks& added) {
   const GroupId group = GetGroupId(added.first_block);
   const auto entry = std::ranges::find_if(entries, [&](const WrittenBlocks& blocks) {
-    return blocks.kind == added.kind && GetGroupId(blocks.first_block) == group &&
+    return blocks.kind == added.kind && blocks.is_preallocation == added.is_preallocation &&
+           GetGroupId(blocks.first_block) == group &&
            (blocks.epoch == added.epoch ||
             std::min(blocks.epoch, added.epoch) >= map.groups[group].write_set_epoch);
   });
@@ -71,6 +73,7 @@ void UnflushedBlocks::Add(const cluster::ClusterMap& map, const WrittenBlocks& a
 }
 
 void UnflushedBlocks::MarkFlushed(const cluster::ClusterMap& map) {
+  std::erase_if(state_.entries, std::mem_fn(&WrittenBlocks::is_preallocation));
   if (state_.flushed_entries.empty()) std::swap(state_.flushed_entries, state_.entries);
   for (const WrittenBlocks& blocks : state_.entries)
     MergeEntry(state_.flushed_entries, map, blocks);

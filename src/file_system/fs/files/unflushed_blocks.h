@@ -19,6 +19,8 @@ std::vector<GroupId> ListGroupsWithoutRedundancy(const cluster::ClusterMap& map,
 
 // Blocks of one file that the same write set has acknowledged. Metadata may go home to a later one.
 struct WrittenBlocks {
+  static constexpr size_t kBaseFieldCount = 6;
+
   bool Contains(BlockNumber block) const { return first_block <= block && block <= last_block; }
   bool LacksRedundancy(const cluster::ClusterMap& map) const {
     return fs::LacksRedundancy(map, GetGroupId(first_block), epoch);
@@ -30,6 +32,8 @@ struct WrittenBlocks {
   ByteRange offsets;  // Whole windows; includes all that the blocks belong to.
   uint64_t byte_count = 0;
   BlockKind kind = BlockKind::kData;
+  // They hold no written byte, so no flush after the first waits for the space to rewrite them.
+  bool is_preallocation = false;
 
   friend bool operator==(const WrittenBlocks&, const WrittenBlocks&) = default;
 };

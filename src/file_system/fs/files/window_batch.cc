@@ -208,9 +208,14 @@ void WindowBatch::ApplyWindows(Change& change, UnflushedBlocks& unflushed_blocks
     change.AddBlocks(cached_.inode, {window.block, 1}, block_size);
     map_.ReplaceExtents(change, window.offset, window.GetEnd(), extents);
     if (!window.bytes.empty()) change.AttachBlock(window.block, std::move(window.bytes));
-    unflushed_blocks.Add(
-        session_.membership.GetMap(),
-        {window.block, window.block, window.epoch, {window.offset, window.GetEnd()}, block_size});
+    unflushed_blocks.Add(session_.membership.GetMap(),
+                         {window.block,
+                          window.block,
+                          window.epoch,
+                          {window.offset, window.GetEnd()},
+                          block_size,
+                          BlockKind::kData,
+                          window.is_preallocation && !window.is_compaction});
   }
 }
 

@@ -13,8 +13,9 @@ struct WindowWrite {
   ByteRanges data;             // The new bytes.
   bool is_compaction = false;  // The block also takes the window's stored bytes.
   bool is_compaction_optional = false;
-  bool is_unreserved = false;    // See OpenFile::unreserved_windows.
-  size_t fill_budget_bytes = 0;  // Free space for zeros in holes, beyond what `data` has reserved.
+  bool is_unreserved = false;     // See OpenFile::unreserved_windows.
+  bool is_preallocation = false;  // `data` is only the zeros of fallocate(2).
+  size_t fill_budget_bytes = 0;   // Free space for zeros in holes, beyond what `data` has reserved.
 
   // WindowBatch sets the rest.
   std::vector<Extent> kept_extents;  // The stored bytes that `data` does not replace.
