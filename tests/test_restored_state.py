@@ -340,3 +340,33 @@ def test_mount_survives_crash_with_slow_page_drop(create_cluster):
         cluster.kill_nodes(2)
         cluster.start_node(2)
         assert reader.evaluate_expression("file.read(7)") == "b'texture'"
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel sends no request at its size")
+def test_sendfile_does_not_end_at_old_size_during_restart(cluster, local_directory):
+    peer, _, local = (mount / "log" for mount in cluster.mounts)
+    peer.write_bytes(b"old")
+    with RemoteInterpreter(local, "rb") as reader:
+        with keep_node_between_programs(cluster, local_directory):
+            with peer.open("ab") as file:
+                file.write(b"more")
+            reader.send_expression("os.sendfile(os.memfd_create('copy'), file.fileno(), 3, 100)")
+            result = reader.read_result()
+    assert result != "0"
+
+
+@pytest.mark.xfail(strict=True, reason="refusing the write-back would drop accepted stores")
+def test_mapped_store_does_not_change_program_that_started_during_fence(cluster):
+    peer, _, local = (mount / "renderer" for mount in cluster.mounts)
+    contents = Path(shutil.which("cat")).read_bytes() + b"old"
+    peer.write_bytes(contents)
+    with RemoteInterpreter(local) as writer:
+        evaluate_steps(writer, "mapping := mmap.mmap(file.fileno(), 0)")
+        with cluster.keep_nodes_paused(2):
+            wait_for_fence(cluster)
+            peer.chmod(0o755)
+            process = subprocess.Popen([peer], stdin=subprocess.PIPE)
+        with process:
+            evaluate_steps(writer, "mapping.seek(-3, os.SEEK_END)")
+            writer.evaluate_expression("mapping.write(b'new'), mapping.flush()")
+            assert peer.read_bytes() == contents

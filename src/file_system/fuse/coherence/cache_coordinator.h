@@ -69,6 +69,7 @@ class CacheCoordinator {
   // Starts to drop outdated pages, as KernelConnection::DropPages does. Opens and cached reads wait
   // for that.
   void DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size);
+  Task<> DropPages(InodePointer record, uint64_t offset, uint64_t size);
   Task<> DropAllPages(InodePointer record);
   PageDrops& GetPageDrops() { return page_drops_; }
   // Implements KernelCache::RefreshContents.
@@ -100,7 +101,6 @@ class CacheCoordinator {
   Task<std::optional<fs::InodeStatus>> RefreshAttributes(InodePointer record);
   Task<> WaitForSizeRefreshes(InodePointer record);
   Task<> SynchronizeAfterDelay(InodePointer record);
-  Task<> DropPages(InodePointer record, uint64_t offset, uint64_t size);
   Task<> ExpireEntries(EntryList entries);
   Task<bool> AreSuspectEntriesCurrent(FuseNodeId directory);
   Task<> SuspendEntryGrants(FuseNodeId directory);

@@ -177,11 +177,8 @@ bool RequestDrain::DropRemainingPages() {
 
 Task<> RequestDrain::DropPages(InodePointer record, uint64_t offset, uint64_t size) {
   const FuseNodeId node = record->GetNode();
-  const bool includes_all_pages = offset == 0 && size == 0;
   ++running_drop_counts_[node];
-  record->BeginPageDrop(includes_all_pages);
-  co_await context_.kernel.DropPages(node, offset, size);
-  record->EndPageDrop(includes_all_pages);
+  co_await context_.cache.DropPages(std::move(record), offset, size);
   if (--running_drop_counts_.at(node) == 0) running_drop_counts_.erase(node);
 }
 
