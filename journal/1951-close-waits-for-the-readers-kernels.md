@@ -29,6 +29,9 @@ While a fill is stalled, further drops cover the other pages. That fill pins the
 Two mistakes were caught in the design. A skipped fill must mark its pages as cached again, or the next change relies on the blocked drop.
 And a refresh must wait for a local truncation that is itself waiting for peers, because the reply to that truncation would restore the earlier size.
 
+The first version also waited in each `open` with `O_TRUNC`, on the wrong guess that its SETATTR names the handle. Independent, model-run testing found stalls of 1 s beside followers on two nodes.
+That request equals the one of `truncate` to size 0, so both now leave the wait to the `close` if the node has a writable handle.
+
 **Tests.** `test_open_readers.py`, of which 40 of 43 cases fail with release 0.3.0, and `ReaderRefreshTest`. The kernel model's page locks make its waits deterministic.
 
 **Cost,** counted and not timed:

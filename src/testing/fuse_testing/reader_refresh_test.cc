@@ -80,6 +80,14 @@ TEST_F(ReaderRefreshTest, TruncationByPathWaitsForDrop) {
   ExpectWaitForDrop(GetPeer().SetAttributes(GetInode(), {.size = 1}));
 }
 
+// The truncating node can keep the file's lock until the open returns, and the drop can need it.
+TEST_F(ReaderRefreshTest, TruncatingOpenLeavesWaitToClose) {
+  const auto truncation = farm_.StartTask(kPeer, GetPeer().SetAttributes(GetInode(), {.size = 0}));
+  farm_.RunFor(100ms);
+  ASSERT_TRUE(truncation->has_value());
+  ExpectWaitForDrop(GetPeer().Flush(writer_));
+}
+
 TEST_F(ReaderRefreshTest, CloseWithoutChangeDoesNotWait) {
   ASSERT_TRUE(farm_.RunTask(kPeer, GetPeer().SetAttributes(GetInode(), {.mode = 0600})));
   EXPECT_TRUE(farm_.WaitForCall(farm_.StartTask(kPeer, GetPeer().Flush(writer_))));

@@ -177,7 +177,9 @@ bool NeedsRefreshAfterTruncation(const Session& session, InodeNumber inode,
   if (!changes.size || IsUnshared(session, inode)) return false;
   // An open with O_RDONLY and O_TRUNC has a handle whose close flushes nothing.
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(inode);
-  return !changes.is_through_handle || !file || file->writable_handle_count == 0;
+  if (!file || file->writable_handle_count == 0) return true;
+  // The truncation of an open with O_TRUNC names no handle.
+  return !changes.is_through_handle && *changes.size > 0;
 }
 
 Task<Result<>> RefreshAfterTruncation(Session& session, InodeNumber inode) {
