@@ -178,6 +178,8 @@ def test_controllers_from_before_takeover_rejoin(cluster):
                    "--config", cluster.get_config_path(0))
         cluster.launch_nodes(0)
         wait_until(lambda: cluster.get_node_statuses().get(1, {}).get("state") == "down")
+        # Until the node has joined its own controller, it can join the former majority instead.
+        wait_until(lambda: cluster.get_node(0)["state"] == "up")
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)

@@ -19,10 +19,11 @@ def check_kill(cluster):
     writer = Program(path=path)
     writer.run_source("descriptor = os.open(path, os.O_CREAT | os.O_WRONLY, 0o644)")
     writer.run_source("os.write(descriptor, b'a'); os.fsync(descriptor)")
+    writer.run_source("os.write(descriptor, b'b')")  # The first write after a flush needs the log.
     with cluster.keep_nodes_paused(0, 1, 2):
-        writer.run_source("os.write(descriptor, b'b')")
         caller = subprocess.Popen(["sync", path] if IS_CONTROL else ["sync", "-f", path])
         time.sleep(1)
+        assert caller.poll() is None, "the call has not stalled"
         caller.kill()
         try:
             result = f"exit status {caller.wait(KILL_TIMEOUT)}"
