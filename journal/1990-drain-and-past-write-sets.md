@@ -16,6 +16,7 @@ its absent disk at once. That disk gets the group back when it returns. A draini
 | The same during an ordinary absence | Had the gap until the backfill delay ended. Fixed. |
 | `disk remove` or a drain on a node in maintenance | Its disk showed no replicas, and was accepted. Fixed. |
 | A full substitute is replaced | It stays a past member and keeps its copy. A later drain of it had the gap. Fixed. |
+| A drain of the complete replica | Safe, but it waited for the end of the maintenance, as a later independent test found. It now replaces the absent disk too. |
 | `MayDropGroup`, `disk add`, rebalancing | They wait until the past write sets are cleared, or the group is settled. |
 | `node remove` of a node that is down | Still accepted while each group has a primary, because a dead machine must be removable. The repair starts at once. |
 
@@ -25,4 +26,4 @@ A set that never had `replica_count` members starts no repair. With three replic
 
 **Cost.** Each affected group is copied whole during the maintenance, and moves back afterwards. Each tick reads the past write sets of the degraded groups once more. No format changes.
 
-**Test.** `PastCopyTest` in `cluster_test`, with two and three replicas. Ten of its twelve cases fail without the fix; the other two show that a maintenance alone starts no repair.
+**Test.** `PastCopyTest` in `cluster_test`, with two and three replicas. `MaintenanceAloneStartsNoRepair` is its control.

@@ -33,7 +33,7 @@ def publish_from_each(cluster, prefix, count=16):
 def wait_until_settled(cluster):
     def is_settled():
         status = cluster.get_status()
-        return status["health"] == "ok" and not any(
+        return status["health"] == "ok" and status["moving_group_count"] == 0 and not any(
             node["incomplete_replica_count"] for node in status["nodes"])
 
     wait_until(is_settled)

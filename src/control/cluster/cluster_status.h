@@ -90,7 +90,7 @@ struct ClusterStatus {
   // The replicas that no disk can take, and the raw bytes that the disks lack.
   uint32_t unplaced_replica_count = 0;
   uint64_t missing_bytes = 0;
-  uint32_t moving_group_count = 0;  // Healthy groups that are being copied to another disk.
+  uint32_t moving_group_count = 0;  // Healthy groups that are gaining or losing a disk.
   std::vector<NodeStatus> nodes;
   uint32_t group_count = 0;
   uint32_t degraded_group_count = 0;        // Not counting the unavailable ones.

@@ -19,15 +19,26 @@ class BlockDisk final : public cluster::LocalDisk {
     return dynamic_cast<const BlockDisk&>(disk).store_;
   }
 
+  // As in DiskStatus. The disk's server maintains it.
+  static const std::shared_ptr<std::set<GroupId>>& GetVerifiedGroups(
+      const cluster::LocalDisk& disk) {
+    return dynamic_cast<const BlockDisk&>(disk).verified_groups_;
+  }
+
   cluster::DiskStatus GetStatus() const override {
     const store::StoreUsage usage = store_->GetUsage();
     std::vector<GroupId> damaged_groups = store_->ListGroups();
     std::erase_if(damaged_groups, [this](GroupId group) {
       return store_->ListDamagedRanges(group).empty() && store_->ListPlaceholders(group).empty();
     });
-    return {store_->GetDiskId(),           usage.capacity_bytes,     usage.used_bytes,
-            store_->GetWriteCounter(),     store_->ListGroupUsage(), std::move(damaged_groups),
-            /*drops_obsolete_copies=*/true};
+    return {store_->GetDiskId(),
+            usage.capacity_bytes,
+            usage.used_bytes,
+            store_->GetWriteCounter(),
+            store_->ListGroupUsage(),
+            std::move(damaged_groups),
+            /*drops_obsolete_copies=*/true,
+            *verified_groups_};
   }
   std::optional<Error> GetFailure() const override { return store_->GetFailure(); }
   bool IsMakingProgress() const override { return store_->IsMakingProgress(); }
@@ -47,6 +58,7 @@ class BlockDisk final : public cluster::LocalDisk {
 
   std::shared_ptr<store::BlockStore> store_;
   const Disk* device_;
+  std::shared_ptr<std::set<GroupId>> verified_groups_ = std::make_shared<std::set<GroupId>>();
   Version map_version_ = 0;  // The highest among the blocks of the map, from LoadMap on.
   bool may_have_map_deltas_ = false;
 };

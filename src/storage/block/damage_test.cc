@@ -446,6 +446,26 @@ TEST_F(DamageTest, ReplicaRepairsItsPlaceholderWhenTheWriteSetChanges) {
   EXPECT_TRUE(cluster_.RunTask(0, store.Read({number})));
 }
 
+TEST_F(DamageTest, LowerReplicaCountKeepsTheLastValidCopyOfUnreadBlocks) {
+  WriteBlocks(5000);
+  ASSERT_TRUE(cluster_.RequestChange(cluster::SetReplicaCount{3}));
+  cluster_.GetSimulator().RunFor(1min);
+  cluster_.LosePowerOfStorageNodes();
+  cluster_.RestartAndSettle();
+  const auto nodes = cluster_.ListReplicaIndexes(cluster_.GetGroup());
+  ASSERT_EQ(nodes.size(), 3);
+  // Each node has the only valid copy of one block.
+  for (const size_t valid_node : nodes) {
+    for (const size_t node : nodes) {
+      if (node != valid_node) DamageEveryCopy(node, kDamagedIndex + (10 * valid_node));
+    }
+  }
+  ASSERT_TRUE(cluster_.RequestChange(cluster::SetReplicaCount{2}));
+  cluster_.GetSimulator().RunFor(20s);
+  EXPECT_EQ(cluster_.ListReplicaIndexes(cluster_.GetGroup()).size(), 2);
+  EXPECT_EQ(CountCorruptBlocks(), 0);
+}
+
 TEST_F(DamageTest, DisplacedDiskKeepsLastValidCopyUntilPlaceholdersAreRepaired) {
   WriteBlocks(5000);
   const BlockNumber number = cluster_.GetNumber(kDamagedIndex);

@@ -4,15 +4,15 @@
 
 #include "block/floor_updater.h"
 #include "block/range_repair.h"
-#include "block/scrubber.h"
 #include "block/tombstone_compactor.h"
 
 namespace wutong::block {
 
 DiskServer::DiskServer(cluster::Membership& membership, cluster::DiskId disk,
-                       std::shared_ptr<store::BlockStore> store, bool is_background_throttled)
-    : store_(std::move(store)),
+                       const cluster::LocalDisk& local_disk, bool is_background_throttled)
+    : store_(BlockDisk::GetStore(local_disk)),
       context_(membership, disk, *store_, is_background_throttled),
+      surplus_groups_{.verified = BlockDisk::GetVerifiedGroups(local_disk)},
       scope_(membership.GetLoop()) {}
 
 void DiskServer::Start(BlockServerOptions options, ResyncMeter& meter) {
@@ -21,6 +21,7 @@ void DiskServer::Start(BlockServerOptions options, ResyncMeter& meter) {
   HandleMapChange(groups);
   scope_.Spawn(RunResyncService(context_, changes_, meter));
   if (options.scrub_bytes_per_second > 0) scope_.Spawn(RunScrubber(context_, options));
+  scope_.Spawn(VerifySurplusGroups(context_, surplus_groups_));
   scope_.Spawn(RunRangeRepair(context_));
   scope_.Spawn(RunPlaceholderRepair(context_));
   scope_.Spawn(RunFloorUpdater(context_));
@@ -29,6 +30,7 @@ void DiskServer::Start(BlockServerOptions options, ResyncMeter& meter) {
 
 void DiskServer::HandleMapChange(const std::vector<GroupId>& groups) {
   context_.replicas.HandleMapChange();
+  surplus_groups_.HandleMapChange(context_, groups);
   for (const GroupId id : groups) {
     const cluster::GroupRecord& group = context_.membership.GetMap().groups[id];
     if (group.is_under_repair && group.FindReplica(context_.disk) != nullptr &&
@@ -76,8 +78,8 @@ void DiskServers::HandleDiskChange(cluster::DiskId id,
                                    const std::shared_ptr<cluster::LocalDisk>& disk) {
   CHECK(servers_.contains(id) == (disk == nullptr));
   if (disk == nullptr) return servers_.extract(id).mapped()->Stop();
-  servers_[id] = std::make_shared<DiskServer>(membership_, id, BlockDisk::GetStore(*disk),
-                                              options_.is_background_throttled);
+  servers_[id] =
+      std::make_shared<DiskServer>(membership_, id, *disk, options_.is_background_throttled);
   servers_[id]->Start(options_, meter_);
 }
 

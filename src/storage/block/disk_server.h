@@ -6,6 +6,7 @@
 #include "block/block_disk.h"
 #include "block/block_server.h"
 #include "block/resync_service.h"
+#include "block/scrubber.h"
 #include "runtime/combinators.h"
 
 namespace wutong::block {
@@ -14,7 +15,7 @@ namespace wutong::block {
 class DiskServer {
  public:
   DiskServer(cluster::Membership& membership, cluster::DiskId disk,
-             std::shared_ptr<store::BlockStore> store, bool is_background_throttled);
+             const cluster::LocalDisk& local_disk, bool is_background_throttled);
 
   const std::shared_ptr<store::BlockStore>& GetStore() const { return store_; }
   ServerContext& GetContext() { return context_; }
@@ -28,6 +29,7 @@ class DiskServer {
   ServerContext context_;
   GroupChanges changes_;
   std::set<GroupId> repaired_groups_;
+  SurplusGroups surplus_groups_;
   Event stopped_;
   TaskScope scope_;
 };

@@ -12,16 +12,35 @@ constexpr Duration kPauseAfterDamage = 30s;
 // Lets a returning disk resync first.
 constexpr Duration kPauseBeforeResumption = 1min;
 constexpr Duration kSaveInterval = 1min;
+constexpr Duration kVerificationRetryInterval = 10s;
+
+bool HasCompleteReplica(const ServerContext& server, GroupId group) {
+  const cluster::Replica* replica = FindReplica(server.membership.GetMap(), group, server.disk);
+  return replica != nullptr && replica->is_complete;
+}
+
+bool NeedsVerification(const ServerContext& server, GroupId group) {
+  const cluster::ClusterMap& map = server.membership.GetMap();
+  return map.groups[group].assigned_disks.size() > map.replica_count &&
+         HasCompleteReplica(server, group);
+}
+
+// Whether a repair can ask every assigned disk for its copy.
+bool AreAssignedDisksOnline(const cluster::ClusterMap& map, GroupId group) {
+  return std::ranges::all_of(map.groups[group].assigned_disks,
+                             [&map](cluster::DiskId disk) { return map.IsOnline(disk); });
+}
 
 Task<> WaitForNewDamage(store::BlockStore& store, uint64_t known_count) {
   co_await store.WaitForDamage(known_count);
   co_await Sleep(kPauseAfterDamage);
 }
 
-// One pass over the complete replicas of a disk, in the order of their block numbers.
+// One pass over the complete replicas of a disk, in the order of their block numbers. Without
+// `bytes_per_second` it is a verification, which has no rate limit and saves no position.
 class ScrubPass {
  public:
-  ScrubPass(ServerContext& server, size_t bytes_per_second, ScrubPosition position)
+  ScrubPass(ServerContext& server, std::optional<size_t> bytes_per_second, ScrubPosition position)
       : server_(server),
         bytes_per_second_(bytes_per_second),
         position_(position),
@@ -40,14 +59,21 @@ class ScrubPass {
     ++server_.GetMetric("scrub_passes_total");
   }
 
+  // Returns whether the replica has each block of `group` that has a valid copy on any disk.
+  Task<bool> VerifyGroup(GroupId group) {
+    position_ = {GetGroupRange(group).first};
+    const Result<> result = co_await ScrubGroup(group);
+    co_return result && !may_lack_valid_block_ && IsScrubbed(group);
+  }
+
  private:
-  bool IsCompleteHere(GroupId group) const {
-    const cluster::Replica* replica = FindReplica(server_.membership.GetMap(), group, server_.disk);
-    return replica != nullptr && replica->is_complete;
+  bool IsScrubbed(GroupId group) const {
+    return bytes_per_second_ ? HasCompleteReplica(server_, group)
+                             : NeedsVerification(server_, group);
   }
 
   Task<Result<>> ScrubGroup(GroupId group) {
-    if (!IsCompleteHere(group)) co_return {};
+    if (!IsScrubbed(group)) co_return {};
     if (!position_.is_index_verified) {
       CO_TRY(co_await ScrubIndex(group));
       position_ = {GetGroupRange(group).first, /*is_index_verified=*/true};
@@ -59,7 +85,7 @@ class ScrubPass {
       std::erase_if(page.summaries,
                     [](const store::BlockSummary& summary) { return summary.size == 0; });
       for (std::span<const store::BlockSummary> blocks = page.summaries; !blocks.empty();) {
-        if (!IsCompleteHere(group)) co_return {};
+        if (!IsScrubbed(group)) co_return {};
         const auto batch = TakeBatch(blocks, kMaxBlockSize);
         blocks = blocks.subspan(batch.size());
         std::vector<store::BlockSummary> summaries(batch.begin(), batch.end());
@@ -88,10 +114,16 @@ class ScrubPass {
     size_t byte_count = 0;
     for (size_t i = 0; i < blocks.size(); ++i) {
       byte_count += GetTransferBytes(blocks[i].size);
-      if (!IsCorrupt(results[i])) continue;
-      if (const Result<> repair = co_await server_.replicas.RepairBlock(blocks[i].range.first);
-          !repair) {
+      if (!IsCorrupt(results[i])) {
+        may_lack_valid_block_ |= !results[i];
+        continue;
+      }
+      const BlockNumber number = blocks[i].range.first;
+      const bool asks_all_disks =
+          AreAssignedDisksOnline(server_.membership.GetMap(), GetGroupId(number));
+      if (const Result<> repair = co_await server_.replicas.RepairBlock(number); !repair) {
         Log(LogLevel::kError, "scrub: {}", repair.error().message);
+        may_lack_valid_block_ |= !IsCorrupt(repair) || !asks_all_disks;
       }
     }
     co_return byte_count;
@@ -101,22 +133,64 @@ class ScrubPass {
   Task<> RecordProgress(BlockNumber number, size_t byte_count) {
     position_.next_number = number;
     server_.GetMetric("scrub_bytes_total") += byte_count;
+    if (!bytes_per_second_) co_return;
     if (const TimePoint now = server_.membership.GetLoop().GetTime(); now >= next_save_time_) {
       next_save_time_ = now + kSaveInterval;
       saved_position_ = position_;
       co_await SaveScrubPosition(server_, position_);
     }
-    co_await Sleep(Duration(1s) * byte_count / bytes_per_second_);
+    co_await Sleep(Duration(1s) * byte_count / *bytes_per_second_);
   }
 
   ServerContext& server_;
-  size_t bytes_per_second_;
+  std::optional<size_t> bytes_per_second_;
+  bool may_lack_valid_block_ = false;  // Which a later attempt could repair.
   ScrubPosition position_;
   ScrubPosition saved_position_;
   TimePoint next_save_time_;
 };
 
 }  // namespace
+
+void SurplusGroups::HandleMapChange(const ServerContext& server,
+                                    const std::vector<GroupId>& changed_groups) {
+  const auto update_group = [&](GroupId group) {
+    if (!NeedsVerification(server, group)) {
+      unverified.erase(group);
+      verified->erase(group);
+    } else if (!verified->contains(group) && unverified.insert(group).second) {
+      added.NotifyAll();
+    }
+  };
+  const cluster::ClusterMap& map = server.membership.GetMap();
+  if (std::exchange(replica_count, map.replica_count) == map.replica_count) {
+    std::ranges::for_each(changed_groups, update_group);
+  } else {
+    for (size_t group = 0; group < map.groups.size(); ++group) update_group(group);
+  }
+}
+
+Task<> VerifySurplusGroups(ServerContext& server, SurplusGroups& groups) {
+  const cluster::ClusterMap& map = server.membership.GetMap();
+  while (true) {
+    while (groups.unverified.empty()) co_await groups.added.Wait();
+    // One verified replica suffices, and the home disk usually stays.
+    std::vector<GroupId> queue(groups.unverified.begin(), groups.unverified.end());
+    std::ranges::partition(queue, [&](GroupId group) {
+      return map.groups[group].assigned_disks.front() == server.disk;
+    });
+    bool has_failed = false;
+    for (const GroupId group : queue) {
+      ScrubPass pass(server, /*bytes_per_second=*/std::nullopt, {});
+      if (co_await pass.VerifyGroup(group)) {
+        groups.unverified.erase(group);
+        groups.verified->insert(group);
+      }
+      has_failed |= groups.unverified.contains(group);
+    }
+    if (has_failed) co_await Sleep(kVerificationRetryInterval);
+  }
+}
 
 Task<> RunScrubber(ServerContext& server, BlockServerOptions options) {
   if (const ScrubPosition position = co_await LoadScrubPosition(server.store);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "block/block_server.h"
 #include "block/server_context.h"
 
@@ -7,5 +9,19 @@ namespace wutong::block {
 
 // Reads every block of this node's complete replicas, repeatedly, and repairs the corrupt ones.
 Task<> RunScrubber(ServerContext& server, BlockServerOptions options);
+
+// A disk's complete replicas of the groups that have more assigned disks than replicas. The surplus
+// disk may have the only valid copy of a block, and stays until another one is verified.
+struct SurplusGroups {
+  void HandleMapChange(const ServerContext& server, const std::vector<GroupId>& changed_groups);
+
+  std::set<GroupId> unverified;
+  std::shared_ptr<std::set<GroupId>> verified;
+  Condition added;
+  uint32_t replica_count = 0;  // Of the last map. It changes without any group's record.
+};
+
+// Scrubs each of `groups.unverified` without the scrub's rate limit, until it is cancelled.
+Task<> VerifySurplusGroups(ServerContext& server, SurplusGroups& groups);
 
 }  // namespace wutong::block

@@ -152,7 +152,8 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
       status.unavailable_groups.push_back(id);
     } else if (!map.IsHealthy(id)) {
       ++status.degraded_group_count;
-    } else if (std::ranges::any_of(map.groups[id].write_set, &Replica::NeedsResync)) {
+    } else if (std::ranges::any_of(map.groups[id].write_set, &Replica::NeedsResync) ||
+               map.groups[id].assigned_disks.size() > map.replica_count) {
       ++status.moving_group_count;
     }
     for (const Replica& replica : map.groups[id].write_set) {

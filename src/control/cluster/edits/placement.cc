@@ -43,7 +43,7 @@ class Assigner {
     if (!ledger_.HasAllReports()) return;
     const bool is_repairing = AddMissingReplicas(available_groups);
     for (const GroupId id : available_groups) {
-      while (map_.groups[id].assigned_disks.size() > map_.replica_count) RemoveSurplusDisk(id);
+      if (map_.groups[id].assigned_disks.size() > map_.replica_count) RemoveSurplusDisk(id);
       ReplaceUnfitDisks(id);
       if (ledger_.HasMaintenance()) AssignDiskOutsideMaintenance(id);
       RestorePastCopies(id);
@@ -87,13 +87,24 @@ class Assigner {
     group.is_under_repair = true;
   }
 
+  // A draining disk keeps its complete replica until the group has `replica_count` others.
+  bool DoesMaintenanceBlockDrain(const GroupRecord& group) const {
+    const auto is_in_maintenance = [this](DiskId disk) { return ledger_[disk].is_in_maintenance; };
+    const auto is_waiting = [&](const Replica& replica) {
+      return replica.is_complete && ledger_[replica.disk].is_draining &&
+             std::ranges::count(group.assigned_disks, replica.disk) == 0;
+    };
+    return std::ranges::any_of(group.assigned_disks, is_in_maintenance) &&
+           std::ranges::any_of(group.write_set, is_waiting);
+  }
+
   // Neither a maintenance nor the backfill delay postpones this. A pending resync restores a copy.
   void RestorePastCopies(GroupId id) {
     const GroupRecord& group = map_.groups[id];
     const auto needs_resync = [&](DiskId disk) {
       return ledger_[disk].is_serving && !IsCompleteOn(id, disk);
     };
-    if (HasLostPastCopy(map_, ledger_, group) &&
+    if ((HasLostPastCopy(map_, ledger_, group) || DoesMaintenanceBlockDrain(group)) &&
         std::ranges::none_of(group.assigned_disks, needs_resync)) {
       ReplaceAbsentDisk(id);
     }
@@ -179,6 +190,7 @@ class Assigner {
     assignments_.RemoveDisk(id, std::ranges::max(group.assigned_disks, {}, get_rank));
   }
 
+  // Unlike a move, this reads no copy, and so it waits until a disk that stays has been verified.
   void RemoveSurplusDisk(GroupId id) {
     const DiskList& disks = map_.groups[id].assigned_disks;
     const auto get_rank = [&](DiskId disk) {
@@ -186,7 +198,15 @@ class Assigner {
                         assignments_.MayBeDamagedOn(id, disk), disk != disks.front(),
                         ledger_.GetProjectedUtilization(ledger_[disk]));
     };
-    assignments_.RemoveDisk(id, std::ranges::max(disks, {}, get_rank));
+    const auto is_verified = [&](DiskId disk) {
+      const DiskStatus* status = ledger_[disk].status;
+      return IsCompleteOn(id, disk) &&
+             (!status->verified_groups || status->verified_groups->contains(id));
+    };
+    const DiskId surplus = std::ranges::max(disks, {}, get_rank);
+    if (std::ranges::any_of(assignments_.ListOtherDisks(id, surplus), is_verified)) {
+      assignments_.RemoveDisk(id, surplus);
+    }
   }
 
   // Returns whether a repair is running, or waits for room that is being made.

@@ -316,6 +316,14 @@ TEST_P(PastCopyTest, DrainOfSubstituteEndsOnlyAfterRepair) {
   EXPECT_TRUE(CheckDiskIsExpendable(map, GetDisk(substitute)));
 }
 
+TEST_P(PastCopyTest, DrainOfCompleteReplicaEndsDuringTheMaintenance) {
+  Fence(0);
+  const NodeId node = GetGroup().GetPrimary().value();
+  map.nodes.at(node).is_draining = true;
+  FinishAllResyncs();
+  EXPECT_EQ(GetReportedReplicaCount(node), 0);
+}
+
 TEST_P(PastCopyTest, FailureOfSubstituteStartsRepair) {
   SetNodeDisks(map, substitute, {}, reports);
   FinishAllResyncs();

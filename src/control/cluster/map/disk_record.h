@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -69,6 +71,9 @@ struct DiskStatus {
   GroupUsage groups;
   std::vector<GroupId> damaged_groups;  // Those of which its index has lost a range.
   bool drops_obsolete_copies = false;   // An earlier release does not.
+  // Of the groups that have more assigned disks than replicas, those that it has since read whole,
+  // and repaired from the others. Unset by an earlier release, which does not.
+  std::optional<std::set<GroupId>> verified_groups;
 };
 
 // Values of DiskStatus::write_counter, by uuid.
