@@ -60,7 +60,7 @@ Task<> NodeCounter::CountGroup(GroupId id, std::shared_ptr<Group> group) {
   co_await fs::RequestRetagging(membership_, std::move(outdated));
 }
 
-QuotaReport NodeCounter::MakeReport() const {
+QuotaReport NodeCounter::MakeReport(const QuotaReportRequest& request) const {
   const cluster::ClusterMap& map = membership_.GetMap();
   QuotaReport report;
   for (const auto& [id, group] : groups_) {
@@ -71,7 +71,9 @@ QuotaReport NodeCounter::MakeReport() const {
     report.groups.push_back(id);
     report.age = std::max(report.age, membership_.GetLoop().GetTime() - group->start_time);
     for (const auto& [quota, sum] : group->sums) {
-      if (map.quotas.records.contains(quota)) report.sums[quota] += sum;
+      if (map.quotas.records.contains(quota) || request.removed_quotas.contains(quota)) {
+        report.sums[quota] += sum;
+      }
     }
   }
   for (const auto& [quota, record] : map.quotas.records) {

@@ -20,7 +20,7 @@ class NodeCounter {
 
   // Never returns.
   Task<> Run();
-  QuotaReport MakeReport() const;
+  QuotaReport MakeReport(const QuotaReportRequest& request) const;
 
  private:
   struct Group {

@@ -52,10 +52,11 @@ bool QuotaCollector::IsCollector() const {
 
 Task<> QuotaCollector::CollectReports() {
   for (;; co_await Sleep(kRoundInterval)) {
-    std::erase_if(quotas_, [this, is_collector = IsCollector()](const auto& entry) {
-      return !is_collector || !map_.quotas.records.contains(entry.first);
-    });
-    if (!IsCollector()) continue;
+    if (!IsCollector()) {
+      quotas_.clear();
+      continue;
+    }
+    EraseRemovedQuotas();
     co_await AddNewQuotas();
     RecordRound(co_await RunRound());
     cluster::UpdateQuotas updates = PlanUpdates();
@@ -63,6 +64,23 @@ Task<> QuotaCollector::CollectReports() {
       std::ignore = co_await membership_.ChangeMap(cluster::QuotaChange(std::move(updates)));
     }
   }
+}
+
+bool QuotaCollector::Quota::MayBeRetagging() const {
+  return !complete_time || *complete_time < pending_time + NodeCounter::kRetaggingDelay;
+}
+
+void QuotaCollector::EraseRemovedQuotas() {
+  for (auto& [id, quota] : quotas_) {
+    if (!map_.quotas.records.contains(id) && !std::exchange(quota.is_removed, true)) {
+      quota.pending_time = membership_.GetLoop().GetTime();
+    }
+  }
+  std::erase_if(quotas_, [](const auto& entry) {
+    const Quota& quota = entry.second;
+    return quota.is_removed && (!quota.location || quota.location->enclosing_quotas.empty() ||
+                                quota.sum.inode_count == 0 || !quota.MayBeRetagging());
+  });
 }
 
 // Until a new quota is located, its inodes are missing from the totals of the enclosing ones.
@@ -82,11 +100,14 @@ Task<QuotaCollector::Round> QuotaCollector::RunRound() {
   for (const cluster::GroupRecord& group : map_.groups) {
     if (const std::optional<NodeId> primary = group.GetPrimary()) primaries.insert(*primary);
   }
+  QuotaReportRequest request;
+  for (const auto& [id, quota] : quotas_) {
+    if (quota.is_removed) request.removed_quotas.insert(id);
+  }
   std::vector<rpc::ResponseTask<QuotaReportRequest>> calls;
   calls.reserve(primaries.size());
   for (const NodeId node : primaries) {
-    calls.push_back(
-        membership_.Call(node, QuotaReportRequest{}, {rpc::Channel::kBackground, kCallTimeout}));
+    calls.push_back(membership_.Call(node, request, {rpc::Channel::kBackground, kCallTimeout}));
   }
   const TimePoint now = membership_.GetLoop().GetTime();
   Round round{.start_time = now};
@@ -110,7 +131,14 @@ void QuotaCollector::RecordRound(const Round& round) {
   QuotaSums totals = SumNestedQuotas(round.sums);
   for (auto& [id, quota] : quotas_) {
     const QuotaSum sum = round.sums.contains(id) ? round.sums.at(id) : QuotaSum();
-    if (sum.pending_directory_count > 0) quota.pending_time = membership_.GetLoop().GetTime();
+    const auto has_marks = [&round](QuotaId marked) {
+      return round.sums.contains(marked) && round.sums.at(marked).pending_directory_count > 0;
+    };
+    if (has_marks(id) ||
+        (quota.is_removed &&
+         std::ranges::any_of(quota.location.value().enclosing_quotas, has_marks))) {
+      quota.pending_time = membership_.GetLoop().GetTime();
+    }
     if (round.is_complete) {
       quota.sum = sum;
       quota.min_total = {};
@@ -135,10 +163,7 @@ QuotaSums QuotaCollector::ComputeTotals() const {
   QuotaSums sums;
   for (const auto& [id, quota] : quotas_) {
     QuotaSum& sum = sums[id] = quota.sum;
-    // The marks of a retagging move between groups, so one round can miss them all.
-    sum.pending_directory_count =
-        !quota.location || !quota.complete_time ||
-        *quota.complete_time < quota.pending_time + NodeCounter::kRetaggingDelay;
+    sum.pending_directory_count = !quota.location || quota.MayBeRetagging();
   }
   QuotaSums totals = SumNestedQuotas(sums);
   for (const auto& [id, quota] : quotas_) RaiseSum(totals[id], quota.min_total);

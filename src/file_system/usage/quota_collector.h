@@ -35,6 +35,10 @@ class QuotaCollector {
     QuotaSum min_total;
     std::optional<TimePoint> complete_time;  // When the counts of that round had started.
     TimePoint pending_time;                  // When it last had a directory to retag.
+    bool is_removed = false;
+
+    // The marks of a retagging move between groups, so one round can miss them all.
+    bool MayBeRetagging() const;
   };
   struct Round {
     QuotaSums sums;
@@ -51,6 +55,8 @@ class QuotaCollector {
   QuotaSums SumNestedQuotas(const QuotaSums& own_sums) const;
   QuotaSums ComputeTotals() const;
   cluster::UpdateQuotas PlanUpdates() const;
+  // The inodes of a removed quota count toward the enclosing ones until they have their tag.
+  void EraseRemovedQuotas();
   // Starts to follow the quotas that `quotas_` lacks, and tries to locate them.
   Task<> AddNewQuotas();
   // Keeps the previous location after a failure, and removes the quota of a removed `directory`.

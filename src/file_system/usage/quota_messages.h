@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/map/quota_table.h"
@@ -34,6 +35,9 @@ struct QuotaReport {
 struct QuotaReportRequest {
   static constexpr rpc::MethodId kMethod = 107;
   using Response = QuotaReport;
+  static constexpr size_t kBaseFieldCount = 0;
+
+  std::set<QuotaId> removed_quotas;  // The report includes the inodes that still have their tags.
 };
 
 // It includes nested quotas.

@@ -45,8 +45,9 @@ void ServeQuotas(cluster::Membership& membership, block::BlockClient& blocks,
                  const block::BlockServer& server, fs::NodeFileSystem& file_system) {
   const std::shared_ptr<QuotaService> service(
       new QuotaService{{membership, blocks, server}, {membership, file_system}, Semaphore()});
-  membership.Serve<QuotaReportRequest>(
-      [service](rpc::CallHeader, auto) { return MakeResponse(service->counter.MakeReport()); });
+  membership.Serve<QuotaReportRequest>([service](rpc::CallHeader, auto request) {
+    return MakeResponse(service->counter.MakeReport(request));
+  });
   membership.Serve<QuotaUsageRequest>(
       [service](rpc::CallHeader, auto) { return MakeResponse(service->collector.ListUsage()); });
   membership.Serve<ChangeQuotaRequest>([&membership, service](rpc::CallHeader, auto request) {

@@ -357,6 +357,20 @@ TEST(QuotaTest, EnclosingQuotaIncludesAndLimitsNestedOnes) {
   EXPECT_EQ(farm.GetTotals("/shows"), farm.Walk("/shows"));
 }
 
+TEST(QuotaTest, RemovalOfANestedQuotaKeepsTheEnclosingOneExceeded) {
+  QuotaFarm farm;
+  farm.MakeTree("/show", 0, 0);
+  farm.MakeTree("/show/shot", 2);
+  farm.SetQuota("/show", 0, 10);
+  farm.SetQuota("/show/shot", kGiB);
+  const Totals expected_totals = farm.GetTotals("/show");
+  farm.RemoveQuota("/show/shot");
+  for (int second = 0; second < 40; ++second, farm.RunFor(1s)) {
+    ASSERT_EQ(farm.TryCreate(1, "/show"), EDQUOT) << second;
+  }
+  EXPECT_EQ(farm.GetTotals("/show"), expected_totals);
+}
+
 TEST(QuotaTest, FollowsItsDirectoryUntilThatIsRemoved) {
   QuotaFarm farm;
   farm.MakeTree("/show", 0, 0);
