@@ -3,10 +3,11 @@
 import os
 import re
 import shutil
+import subprocess
 
 import pytest
 
-from local_cluster import publish_files, run_wutong, verify_files, wait_until
+from local_cluster import WUTONG, publish_files, run_wutong, verify_files, wait_until
 from posix_support import MIB
 
 
@@ -85,6 +86,27 @@ def test_accepted_loss_leaves_a_clean_file_system(create_cluster, do_nodes_retur
     verify_files(cluster.mounts[1], files)
     assert old_inodes.isdisjoint((mount / path).stat().st_ino for path in files)
     cluster.check_file_system()
+
+
+def test_repeated_accept_loss_lists_the_paths_of_the_interrupted_run(create_cluster):
+    cluster = create_cluster(5)
+    publish_tree(cluster)
+    cluster.check_file_system()
+    cluster.erase_nodes(3, 4)
+    cluster.wait_for_health("unavailable")
+    wait_until(lambda: all(cluster.get_node(index)["state"] == "down" for index in (3, 4)))
+    preview = run_wutong("accept-loss", cluster.mounts[0], "--dry-run").stdout
+    expected_paths = set(list_paths(preview, "affected"))
+    assert expected_paths
+
+    # The first line of output after the declaration of the loss exceeds the limit.
+    arguments = ["accept-loss", cluster.mounts[0], "--delete-affected-files"]
+    size_limit = preview.index("last copies:")
+    with open(cluster.directory / "loss.txt", "w") as output:
+        command = ["prlimit", f"--fsize={size_limit}", "--core=0", WUTONG, *arguments]
+        assert subprocess.run(command, stdout=output, timeout=180).returncode != 0
+    assert set(list_paths(run_wutong(*arguments).stdout, "affected")) >= expected_paths
+    assert list_paths(run_wutong(*arguments).stdout, "affected") == []
 
 
 def test_cluster_restarts_after_loss_of_every_disk(cluster):

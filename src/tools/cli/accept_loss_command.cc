@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "cli/command.h"
@@ -18,24 +19,58 @@ struct AcceptLossArguments {
   bool trusts_running_nodes = false;
 };
 
-// Omits `printed_paths`, and adds to them.
-void PrintUnverifiedPaths(const fsck::UnverifiedInodes& unverified,
-                          std::set<std::string>& printed_paths) {
-  const auto print_path = [&printed_paths](const std::string& path) {
-    if (printed_paths.insert(path).second) fmt::print("unverified: {:?}\n", path);
-  };
-  for (const fsck::Finding& finding : unverified.findings) {
-    print_path(finding.path);
-    std::ranges::for_each(finding.other_paths, print_path);
+// The lines that name paths. Once a loss is declared, no later run can find them, so they stay in a
+// file until a run has completed.
+class PathListing {
+ public:
+  explicit PathListing(const host::Path& runtime_directory)
+      : path_(runtime_directory / "accept-loss-paths") {}
+
+  void PrintAffectedPaths(const std::set<std::string>& paths) {
+    for (const std::string& path : paths) PrintLine(fmt::format("affected: {:?}", path));
   }
-  if (!unverified.is_complete) {
-    fmt::print(
-        "Any other path may lack changes too: more than {} are unverified, or a storage node runs "
-        "an older release.\n",
-        fsck::kMaxExtraInodeCount);
+  void PrintUnverifiedPaths(const fsck::UnverifiedInodes& unverified) {
+    const auto print_path = [this](const std::string& path) {
+      PrintLine(fmt::format("unverified: {:?}", path));
+    };
+    for (const fsck::Finding& finding : unverified.findings) {
+      print_path(finding.path);
+      std::ranges::for_each(finding.other_paths, print_path);
+    }
+    if (!unverified.is_complete) {
+      PrintLine(
+          fmt::format("Any other path may lack changes too: more than {} are unverified, or a "
+                      "storage node runs an older release.",
+                      fsck::kMaxExtraInodeCount));
+    }
   }
-  std::fflush(stdout);
-}
+  Result<> PrintInterruptedRun() {
+    if (!host::IsPathPresent(path_)) return {};
+    const std::string text = TRY(host::ReadWholeFile(path_, std::numeric_limits<size_t>::max()));
+    fmt::print("An interrupted run has also listed:\n");
+    for (const auto line : absl::StrSplit(text, '\n', absl::SkipEmpty()))
+      PrintLine(std::string(line));
+    return {};
+  }
+
+  Result<> SaveLines() const {
+    return lines_.empty() ? Result<>()
+                          : host::ReplaceFile(path_, fmt::format("{}\n", fmt::join(lines_, "\n")));
+  }
+  Result<> DeleteSavedLines() const {
+    if (std::fflush(stdout) != 0) return host::MakeSystemError("write to", "standard output");
+    return host::RemoveRecursively(path_);
+  }
+
+ private:
+  // Omits a repeated one.
+  void PrintLine(const std::string& line) {
+    if (lines_.insert(line).second) fmt::print("{}\n", line);
+  }
+
+  host::Path path_;
+  std::set<std::string> lines_;
+};
 
 void PrintOutcome(const cluster::ClusterMap& map, const fsck::LossReport& loss) {
   if (map.CountLosses() == 0 && loss.trusted_groups.empty()) {
@@ -58,7 +93,6 @@ void PrintLoss(const fsck::LossReport& loss) {
     fmt::print("groups that keep their only copy, as with --trust-running-nodes: [{}]\n",
                fmt::join(loss.trusted_groups, ", "));
   }
-  for (const std::string& path : loss.paths) fmt::print("affected: {:?}\n", path);
 }
 
 // A group is lost as soon as its disks are offline, even if they are intact.
@@ -125,24 +159,29 @@ Result<> RunAcceptLoss(const AcceptLossArguments& arguments) {
                      kConfirmationFlag);
   }
   real_runtime::RealEventLoop loop;
+  const host::Path runtime_directory = TRY(arguments.node.FindRuntimeDirectory());
   const std::unique_ptr<fsck::CheckSource> source =
-      TRY(daemon::ConnectCheckSource(loop, TRY(arguments.node.FindRuntimeDirectory())));
+      TRY(daemon::ConnectCheckSource(loop, runtime_directory));
   const fsck::LossReport loss = TRY(loop.RunTask(fsck::AssessLoss(*source, arguments.logs)));
   PrintLoss(loss);
-  std::set<std::string> printed_paths;
-  PrintUnverifiedPaths(loss.unverified, printed_paths);
+  PathListing listing(runtime_directory);
+  listing.PrintAffectedPaths(loss.paths);
+  listing.PrintUnverifiedPaths(loss.unverified);
+  TRY(listing.PrintInterruptedRun());
+  std::fflush(stdout);
   if (arguments.is_dry_run) {
     PrintAbsentDisks(TRY(loop.RunTask(source->GetMap())), loss.groups);
     return {};
   }
+  TRY(listing.SaveLines());
   std::string directory_name;
   const fsck::UnverifiedInodes unverified =
       TRY(loop.RunTask(fsck::AcceptLoss(*source, loss, [&](const fsck::Finding& finding) {
         PrintRepair(arguments.node, directory_name, finding);
       })));
-  PrintUnverifiedPaths(unverified, printed_paths);
+  listing.PrintUnverifiedPaths(unverified);
   PrintOutcome(TRY(loop.RunTask(source->GetMap())), loss);
-  return {};
+  return listing.DeleteSavedLines();
 }
 
 }  // namespace
