@@ -507,6 +507,8 @@ the [manual](../README.md#manual) describes the present.
 - [A drain during a maintenance left closed files with one copy](1990-drain-and-past-write-sets.md)
 - [A repair almost stopped on a disk that was never idle](2030-repair-stopped-on-busy-disk.md)
 - [A resync starved a reader that started after it](2031-resync-starved-late-reader.md)
+- [`set-replica-count 2` deleted the last valid copy](1998-lower-replica-count.md)
+- [A repeated `accept-loss` omitted the files with old contents](1999-repeated-accept-loss.md)
 
 ### Mounts and commands
 
