@@ -13,3 +13,4 @@ Committing everything only for empty or tiny files would have kept the speed, bu
 **Cost.** A publish through an exclusively created name commits the node's other open files, and a peer's replacement or deletion of a cached frame does too.
 `mkstemp` of `wutong bench suite` fell to 0.88x, with [all fixes together](1908-cost-of-the-fixes.md). Its tasks share a process, so their files were committed before too, and this change's own share is not known.
 Those commits need no wait of their own, because the rename follows them in the same log; that is not built.
+Independent testing on a loaded machine measured the bad cases: beside a busy mapping of 64 MiB on the publisher's node, a peer's `unlink` of a renamed frame took 175 ms instead of 4; beside a stream, a `rename` took 23.5 ms instead of 8.3.
