@@ -39,3 +39,6 @@ and a database whose writer died between a write and its `fsync` gives the next 
 - A peer's SQLite failed with "disk I/O error" after a writer's fence (`known_k1_sqlite_rollback_truncates_database`), which no earlier release did. Its rollback relies on nothing that was not synced,
   so an `fsync` under SQLite's locks neither reports nor consumes the loss (`test_sqlite_on_peer_recovers_without_error`). Writing those files through would need no exemption, but one record per page. Other databases get the one `EIO`.
 - The mark that a resumed writer restored had no version, so its file stayed listed after a peer's rerun (`appends_rewritten_frame_stays_interrupted`).
+- An independent, model-run review found that a peer's write during a fence made a mark without data a permanent loss, which the rejoined node then withdrew from the list. The inode now names the replaced mark, so that node can clear it (`LossEndsWhenAFencedNodeHasBufferedNothing`).
+  It also found that a prefetched mark left its file among the flushed ones of `CrashMemory`, and that the simulation's checker excused every `EIO` after one create without a reply.
+- `test_loops_across_fence` expected no error on the peers of a fenced lock holder, whose dropped increment one of them must now report. It bounds their errors by the fenced node's.

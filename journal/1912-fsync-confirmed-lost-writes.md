@@ -10,3 +10,5 @@ Failing every `fsync` until a release was rejected: a database could not even ro
 **Tests.** `LostWriteTest.EachLossIsReported`, `FailedCloseAfterAFenceIsNoReport` and `LaterWriterDoesNotHideTheLoss`.
 
 **Cost.** None while the inode is cached and has no loss. The `fsync` that reports takes X. One through a failed descriptor now waits for the cluster.
+
+**Still open.** An `fsync` whose caller is killed while it waits consumes the report. `FileSystem::SyncFile` would have to pass its `CallStatus` to `ReportLoss`; that has not been tried.

@@ -14,3 +14,5 @@ Committed but unflushed data does not suffice: the record of the blocks whose re
 **Cost.** Two lookups in memory for each open, write, flush and close.
 
 **A wrong guess.** `syncfs` was expected to succeed after such a crash. It still fails once, which is the safe answer.
+
+**A bug of the fix.** A continuing handle forgot that its writer had been killed, so its parent's `close` withdrew the file from the list. The handle's record now has that state (`test_killed_writer_of_inherited_descriptor_stays_listed`).

@@ -4,11 +4,12 @@ import contextlib
 import errno
 import json
 import os
+import shutil
 import sqlite3
 
 import pytest
 
-from local_cluster import run_wutong, wait_until
+from local_cluster import run_wutong, wait_for_watchdog_start, wait_until
 from posix_support import get_errno
 from remote_interpreter import RemoteInterpreter
 
@@ -33,6 +34,11 @@ def sync_file(path, flags=os.O_RDONLY):
         return get_errno(os.fsync, descriptor)
     finally:
         os.close(descriptor)
+
+
+def list_paths(mount):
+    failures = json.loads(run_wutong("interrupted", mount, "--json").stdout)
+    return {file["path"] for failure in failures for file in failure["files"]}
 
 
 def list_lost_paths(mount, *options):
@@ -116,6 +122,52 @@ def test_sqlite_on_peer_recovers_without_error(cluster, journal_mode):
         assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
+def test_job_that_outlives_crash_cannot_publish_directory_of_partial_file(cluster):
+    peer, _, mount = cluster.mounts
+    for name in ("staging/layer", "other"):
+        (peer / name).mkdir(parents=True)
+    lose_write(cluster, "staging/layer/partial")
+    for restart_node in (lambda: None, lambda: cluster.restart_node(2),
+                         lambda: crash_and_start(cluster)):
+        restart_node()
+        assert get_errno(os.rename, mount / "staging", mount / "shot") == errno.EIO
+    (mount / "other").rename(mount / "moved")
+    (peer / "staging/layer/partial").write_bytes(b"rerun")
+    (mount / "staging").rename(mount / "shot")
+
+
+def test_refused_write_outlasts_second_crash_before_node_has_joined(cluster):
+    mount = cluster.mounts[2]
+    (mount / "partial").write_bytes(b"head")
+    with RemoteInterpreter(mount / "partial", "ab") as writer:
+        cluster.kill_nodes(0, 1, 2)
+        assert writer.evaluate_expression("file.write(b'tail')") == "ENOTCONN"
+        cluster.launch_nodes(2)
+        wait_until(lambda: writer.evaluate_expression("os.close(os.dup(file.fileno()))") == "EIO")
+        assert writer.evaluate_expression("file.close()") == "EIO"
+    wait_for_watchdog_start(cluster.get_pid(2))
+    cluster.kill_nodes(2)
+    cluster.launch_nodes(0, 1, 2)
+    cluster.wait_for_health()
+    check_no_new_name(mount / "partial")
+
+
+@pytest.mark.xfail(strict=True, reason="only the watchdog has seen the dirty pages")
+def test_peer_knows_of_stores_that_node_drops_without_returning(cluster):
+    peer, _, mount = cluster.mounts
+    while True:
+        (peer / "mapped").write_bytes(b"old")
+        with RemoteInterpreter(mount / "mapped") as mapper:
+            assert mapper.evaluate_expression(MAP_FILE) == "3"
+            assert mapper.evaluate_expression("mapping.write(b'new')") == "3"
+            cluster.kill_nodes(2)
+            cluster.stop_node(2)
+        if (peer / "mapped").read_bytes() == b"old":
+            break
+        cluster.start_node(2)
+    check_no_new_name(peer / "mapped")
+
+
 @pytest.mark.parametrize("is_node_down", [True, False])
 def test_write_that_a_crash_refuses_is_a_loss(cluster, is_node_down):
     """A peer's read has committed the first write, so the crash itself drops nothing."""
@@ -189,9 +241,61 @@ def test_resumed_writer_is_listed_only_if_it_is_interrupted(cluster):
         assert failed_writer.evaluate_expression("file.write(b'b')") == "1"
         crash_and_start(cluster)
         assert writer.evaluate_expression("file.write(b'b') and file.close()") == "None"
+    wait_until(lambda: list_paths(peer) == {"/killed", "/unflushed"})
 
-    def list_paths():
-        failures = json.loads(run_wutong("interrupted", peer, "--json").stdout)
-        return {file["path"] for failure in failures for file in failure["files"]}
 
-    wait_until(lambda: list_paths() == {"/killed", "/unflushed"})
+def test_killed_writer_of_inherited_descriptor_stays_listed(cluster):
+    peer, _, mount = cluster.mounts
+    names = ("before", "during", "after")
+    with contextlib.ExitStack() as stack:
+        shells = {name: stack.enter_context(RemoteInterpreter(mount / name, "wb"))
+                  for name in names}
+        for shell in shells.values():
+            assert shell.evaluate_expression(
+                "(subprocess := __import__('subprocess')) and (child := subprocess.Popen("
+                "['sh', '-c', 'printf half && sync /dev/stdout && echo >&2 && read line'], "
+                "stdin=-1, stdout=file, stderr=-1)).stderr.read(1)") == repr(b"\n")
+        steps = (lambda: cluster.kill_nodes(2), lambda: cluster.start_node(2), lambda: None)
+        for shell, run_next_step in zip(shells.values(), steps):
+            assert shell.evaluate_expression("child.kill() or child.wait()") == "-9"
+            run_next_step()
+        for shell in shells.values():
+            assert shell.evaluate_expression("file.close()") == "None"
+    cluster.restart_node(2)  # Waits for the releases.
+    wait_until(lambda: list_paths(peer) == {f"/{name}" for name in names})
+
+
+@pytest.mark.xfail(strict=True, reason="a failed descriptor does not record when it failed")
+def test_write_of_failed_descriptor_after_restart_spares_rerun(cluster):
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "partial", "wb") as writer:
+        assert writer.evaluate_expression("file.write(b'head')") == "4"
+        crash_and_start(cluster)
+        (peer / "partial").write_bytes(b"rerun")
+        cluster.restart_node(2)
+        assert writer.evaluate_expression("file.write(b'tail')") == "EIO"
+    assert get_errno(os.rename, peer / "partial", peer / "frame") == 0
+
+
+@pytest.mark.xfail(strict=True, reason="shutil.move copies the file after any failed rename")
+def test_move_does_not_publish_copy_of_partial_file(cluster):
+    mount = cluster.mounts[2]
+    lose_write(cluster, "partial")
+    assert get_errno(shutil.move, mount / "partial", mount / "frame") == errno.EIO
+
+
+@pytest.mark.xfail(strict=True, reason="the report ignores whether its caller was killed")
+def test_fsync_of_killed_caller_is_no_report(cluster):
+    peer, _, mount = cluster.mounts
+    (peer / "partial").write_bytes(b"old")
+    with (RemoteInterpreter(peer / "partial", "rb") as caller,
+          RemoteInterpreter(mount / "partial", "ab") as writer):
+        assert writer.evaluate_expression("file.write(b'new')") == "3"
+        with cluster.keep_nodes_paused(2):
+            caller.send_expression("os.fsync(file)")
+            wait_until(lambda: cluster.get_metrics(0)["fuse_fsync_requests_total"] > 0)
+            caller.process.kill()
+            caller.process.wait(60)
+            assert (peer / "partial").read_bytes() == b"old"
+            wait_until(lambda: list_lost_paths(peer) == {"/partial"})
+            assert sync_file(peer / "partial") == errno.EIO

@@ -30,7 +30,7 @@ PATH_OPERATIONS = ("stat", "mkdir", "symlink", "link", "chmod", "rename", "trunc
 TRANSIENT_VALUES = {"publish": (PARTIAL,), "fsync": (PARTIAL,), "rewrite": (PARTIAL, MIXED),
                     "msync": (PARTIAL, MIXED)}
 # These leave a file with lost writes if their node fails before their flush has ended.
-BUFFERED_OPERATIONS = (*TRANSIENT_VALUES, "create", "open_or_create")
+BUFFERED_OPERATIONS = ("rewrite", "msync", "create", "open_or_create")
 # Appended to a path, these name the registers of its attributes.
 MODE_SUFFIX = "\0mode"
 SIZE_SUFFIX = "\0size"

@@ -44,11 +44,27 @@ INCREMENTS = {"pwrite": increment_with_pwrite, "size": increment_size,
 
 
 def create_counter_workers(increment_counter, lock_file, paths, fenced_path=None):
-    """Only calls on `fenced_path` may fail, with EIO."""
+    """Only calls on `fenced_path` may fail, with EIO, apart from an fsync that reports their loss.
+
+    A peer can report one such increment twice: during the fence, and after its node has dropped it.
+    """
     paths[0].write_bytes(b"%8d" % 0)
     worker_paths = [*paths, paths[0]]
     is_confirmed = multiprocessing.RawArray("b", 1 << 24)  # By value.
     last_values, attempt_counts = (multiprocessing.RawArray("q", len(worker_paths)) for _ in "12")
+    error_counts, report_counts = (multiprocessing.RawArray("q", len(worker_paths)) for _ in "12")
+
+    def sync_counter(index, path, file):
+        try:
+            os.fsync(file)  # Fails if the lock was lost.
+        except OSError as error:
+            report_counts[index] += path != fenced_path
+            # Each fenced worker may not have seen its error yet.
+            max_loss_count = sum(error_counts) + worker_paths.count(fenced_path)
+            if path == fenced_path or error.errno != errno.EIO or (
+                    sum(report_counts) > 2 * max_loss_count):
+                raise
+            sync_counter(index, path, file)
 
     def increment_until_error(index, path):
         with (open(path, "r+b", buffering=0) as file,
@@ -58,7 +74,7 @@ def create_counter_workers(increment_counter, lock_file, paths, fenced_path=None
                 attempt_counts[index] += 1
                 lock_file(file, fcntl.LOCK_EX)
                 value = next(values)
-                os.fsync(file)  # Fails if the lock was lost.
+                sync_counter(index, path, file)
                 lock_file(file, fcntl.LOCK_UN)
                 max_value = sum(attempt_counts)
                 assert min_value <= value <= max_value, f"{value=} {min_value=} {max_value=}"
@@ -73,5 +89,6 @@ def create_counter_workers(increment_counter, lock_file, paths, fenced_path=None
             except OSError as error:
                 if (path, error.errno) != (fenced_path, errno.EIO):
                     raise
+                error_counts[index] += 1
 
     return [repeat_increments(index, path) for index, path in enumerate(worker_paths)]

@@ -253,6 +253,10 @@ class KernelCache {
   // A fence has ended the lock of an open file. With `had_file_lock`, its dirty pages must not be
   // written back. InvalidateAll follows.
   virtual void RecordLostLock(InodeNumber /*inode*/, bool /*had_file_lock*/) {}
+  // FileSystem::HasOnlyFlushedWriters no longer holds for the file, possibly without a call on it.
+  virtual void RecordBufferMark(InodeNumber /*inode*/) {}
+  // The inode shows the file's pending loss; see FileSystem::ListCrashedFiles.
+  virtual void RecordStoredLoss(InodeNumber /*inode*/) {}
   // A fence has ended every lock.
   virtual void InvalidateAll() {}
   // Returns those of `inodes` that a process may have changed under a file lock that a fence has
@@ -348,6 +352,9 @@ class FileSystem {
   virtual bool HasUncommittedChanges(InodeNumber inode) const = 0;
   // Whether the file has writable handles, of which none has failed or has anything to flush.
   virtual bool HasOnlyFlushedWriters(InodeNumber inode) const = 0;
+  // The files whose writers a crash of this node has failed, and for each whether it has a loss
+  // that its inode does not show yet.
+  virtual std::map<InodeNumber, bool> ListCrashedFiles() const = 0;
   // Flushes and ends the handle.
   virtual Task<> Close(HandleId handle, CloseKind kind = CloseKind::kCompleted) = 0;
 

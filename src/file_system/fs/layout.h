@@ -197,6 +197,8 @@ struct WriteLoss {
   bool has_dropped_writes = false;
   bool is_drop_reported = false;  // An fsync has failed since the latest drop.
   Version release_version = 0;    // Of the latest release by an operator.
+  // Not 0 if `has_dropped_writes` stands only for its mark, which a later writer has replaced.
+  Incarnation replaced_incarnation = 0;
 };
 
 struct Inode {

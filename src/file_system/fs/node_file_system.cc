@@ -480,6 +480,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
            std::ranges::all_of(file->writable_handles | std::views::values, is_usable);
   }
 
+  std::map<InodeNumber, bool> ListCrashedFiles() const override {
+    const OpenFileTable& table = runner_.GetOpenFiles();
+    std::map<InodeNumber, bool> files;
+    for (const InodeNumber inode : table.GetCrashedFiles().ancestors_by_file | std::views::keys) {
+      files[inode] = table.GetPendingLosses().contains(inode);
+    }
+    return files;
+  }
+
   Task<> Close(HandleId id, CloseKind kind) override {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return;

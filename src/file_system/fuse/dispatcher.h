@@ -86,6 +86,8 @@ class RequestDispatcher final : public fs::KernelCache {
   void PublishInodeChanges(fs::InodeNumber inode) override;
   void PublishNameChanges(std::optional<fs::InodeNumber> directory) override;
   Task<> WaitForInodeInvalidation(fs::InodeNumber inode) override;
+  void RecordBufferMark(fs::InodeNumber inode) override { handles_.MirrorFlushState(inode); }
+  void RecordStoredLoss(fs::InodeNumber inode) override;
   void RecordLostLock(fs::InodeNumber inode, bool had_file_lock) override;
   void InvalidateAll() override {
     context_.cache.RevokeAll();

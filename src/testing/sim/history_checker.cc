@@ -404,11 +404,16 @@ class HistoryChecker {
       const Operation& change = history_.operations[index];
       if (change.start.order > operation_->end->order) break;
       const Interval& interval = intervals_[index];
-      if (!interval.is_interrupted || !IsDurableByFlush(change.type)) continue;
-      // A create without a reply has no recorded inode.
-      if (change.inode == 0 && change.type == kCreate && !change.end) return true;
+      // An interval ends with the history if neither a flush nor a crash has followed.
+      if (!interval.is_interrupted || !IsDurableByFlush(change.type) ||
+          interval.end == history_.last_order)
+        continue;
       const uint64_t accepted_order = change.end ? change.end->order : interval.end;
-      if (!MayBeOperand(change.inode) || WasEmptiedAfter(change.inode, accepted_order)) continue;
+      if (change.type == kCreate && !change.end && MayHaveCreatedOperand(change, accepted_order))
+        return true;
+      if (change.inode == 0 || !MayBeOperand(change.inode) ||
+          WasEmptiedAfter(change.inode, accepted_order))
+        continue;
       const bool was_dropped = interval.is_optional && interval.end < operation_->end->order;
       // The node that has the buffer knows whether it can still store it.
       const bool is_in_doubt =
@@ -418,13 +423,38 @@ class HistoryChecker {
     return false;
   }
 
-  // Whether a truncation to size 0 has started after `order`, and was durable before the call.
-  bool WasEmptiedAfter(fs::InodeNumber inode, uint64_t order) const {
-    return std::ranges::any_of(history_.operations, [&](const Operation& other) {
-      return other.type == kTruncate && other.inode == inode && other.first_slot == 0U &&
-             other.IsSuccessful() && other.start.order > order &&
-             other.end->order < operation_->start.order;
+  // For a create without a reply, whose inode no reply to a creation has named.
+  bool MayHaveCreatedOperand(const Operation& create, uint64_t crash_order) const {
+    const std::set<Name> names = {operation_->name, operation_->target};
+    if (operation_->type == kRename && names.contains(create.name)) return true;
+    std::set<fs::InodeNumber> inodes;
+    for (const Operation& other : history_.operations)
+      inodes.insert({other.inode, other.replaced_inode});
+    inodes.erase(0);
+    inodes.erase(fs::kRootInode);
+    for (const Operation& other : history_.operations) {
+      const bool is_creation =
+          other.type == kCreate || other.type == kMakeDirectory || other.type == kMakeSymbolicLink;
+      if (is_creation && other.IsSuccessful()) inodes.erase(other.inode);
+    }
+    return std::ranges::any_of(inodes, [&](fs::InodeNumber inode) {
+      return MayBeOperand(inode) && !WasEmptiedAfter(inode, crash_order);
     });
+  }
+
+  // Whether a truncation to size 0 has started after `order`, and has ended before the call.
+  bool WasEmptiedAfter(fs::InodeNumber inode, uint64_t order) const {
+    for (size_t index = 0; index < history_.operations.size(); ++index) {
+      const Operation& other = history_.operations[index];
+      const bool empties_file = other.type == kTruncate ? other.first_slot == 0U
+                                                        : other.type == kOpenTruncating &&
+                                                              !intervals_[index].is_interrupted;
+      if (empties_file && other.inode == inode && other.IsSuccessful() &&
+          other.start.order > order && other.end->order < operation_->start.order) {
+        return true;
+      }
+    }
+    return false;
   }
 
   // A peer that writes while the node of `change` is fenced cannot know what that node has

@@ -182,6 +182,31 @@ TEST_F(LostWriteTest, LossEndsWhenAFencedNodeStoresItsBuffer) {
   ExpectNoLoss("new");
 }
 
+TEST_F(LostWriteTest, LossEndsWhenAFencedNodeHasBufferedNothing) {
+  const fs::HandleId handle =
+      farm_.Call(kWriter, &PathClient::Open, kPath, O_WRONLY | O_CREAT | O_EXCL);
+  PauseWriterUntilRecovered();
+  const fs::HandleId peer_handle = farm_.Call(kPeer, &PathClient::Open, kPath, O_WRONLY);
+  farm_.Call(kPeer, &PathClient::Write, peer_handle, 0, "peer");
+  farm_.Call(kPeer, &PathClient::Close, peer_handle);
+  farm_.GetMachine(kWriter).Resume();
+  ASSERT_TRUE(farm_.WaitUntilHealthy());
+  farm_.Call(kWriter, &PathClient::Close, handle);
+  ExpectNoLoss("peer");
+}
+
+TEST_F(LostWriteTest, DropAfterTheAppendOfAPeerIsALoss) {
+  const fs::HandleId handle = BufferOverwrite();
+  PauseWriterUntilRecovered();
+  const fs::HandleId peer_handle = farm_.Call(kPeer, &PathClient::Open, kPath, O_WRONLY);
+  farm_.Call(kPeer, &PathClient::Write, peer_handle, std::nullopt, "peer");
+  farm_.Call(kPeer, &PathClient::Close, peer_handle);
+  farm_.GetMachine(kWriter).Resume();
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, handle)), EIO);
+  EXPECT_EQ(CountListedLosses(), 1);
+  ExpectNoNewName(kPeer);
+}
+
 TEST_F(LostWriteTest, FailedCloseAfterAFenceIsNoReport) {
   const fs::HandleId handle = BufferOverwrite();
   PauseWriterUntilRecovered();

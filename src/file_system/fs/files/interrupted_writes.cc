@@ -46,11 +46,9 @@ Task<std::optional<FileStatus>> ReadLocation(Session& session, InodeNumber numbe
       locations.user && inode->IsDirectory() && !IsAccessGranted(*inode, *locations.user, X_OK);
   if (inode->status.link_count > 0 && !is_hidden)
     location = {inode->parent, std::move(inode->name)};
-  const WriteLoss& loss = inode->write_loss;
-  const bool has_lost_buffer = loss.buffering_incarnation != 0 &&
-                               !session.membership.GetMap().IsLive(loss.buffering_incarnation);
-  co_return FileStatus{inode->status, std::max(inode->emptied_version, loss.release_version),
-                       loss.has_dropped_writes || has_lost_buffer};
+  co_return FileStatus{inode->status,
+                       std::max(inode->emptied_version, inode->write_loss.release_version),
+                       HasStoredLoss(session.membership.GetMap(), *inode)};
 }
 
 // Like ReadLocation. The file counts as deleted once its name exists, as after a rerun.

@@ -21,7 +21,18 @@ void EraseMark(WriteLoss& loss) {
   loss.is_buffer_reported = false;
 }
 
+void EraseDrop(WriteLoss& loss) {
+  loss.has_dropped_writes = loss.is_drop_reported = false;
+  loss.replaced_incarnation = 0;
+}
+
 }  // namespace
+
+bool HasStoredLoss(const cluster::ClusterMap& map, const Inode& inode) {
+  const WriteLoss& loss = inode.write_loss;
+  return loss.has_dropped_writes ||
+         (loss.buffering_incarnation != 0 && !map.IsLive(loss.buffering_incarnation));
+}
 
 void LostWrites::AddBufferMark(Change& change, CachedInode& cached, OpenFile& file) {
   ConvertForeignMark(cached);
@@ -33,6 +44,7 @@ void LostWrites::AddBufferMark(Change& change, CachedInode& cached, OpenFile& fi
   change.PutInode(cached);
   session_.write_marks.MarkFile(change, file);
   session_.write_back.EnqueueFile(file);
+  if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordBufferMark(file.inode);
 }
 
 bool LostWrites::HasDurableMark(const CachedInode& cached, const OpenFile& file) const {
@@ -62,9 +74,13 @@ bool LostWrites::RemoveBufferMark(Inode& inode, OpenFile& file) {
     return false;
   }
   file.buffer_mark.is_removed = true;
-  if (!file.buffer_mark.Contains(inode.write_loss.buffering_incarnation)) return false;
-  EraseMark(inode.write_loss);
-  return true;
+  WriteLoss& loss = inode.write_loss;
+  const bool has_mark = file.buffer_mark.Contains(loss.buffering_incarnation);
+  if (has_mark) EraseMark(loss);
+  // A peer has replaced the mark during a fence, but this node has dropped nothing.
+  const bool has_replaced_mark = file.buffer_mark.Contains(loss.replaced_incarnation);
+  if (has_replaced_mark) EraseDrop(loss);
+  return has_mark || has_replaced_mark;
 }
 
 void LostWrites::RemoveIdleBufferMark(CachedInode& cached) {
@@ -79,7 +95,7 @@ void LostWrites::RemoveIdleBufferMark(CachedInode& cached) {
 
 void LostWrites::ClearLosses(Inode& inode, InodeNumber number) const {
   if (HasForeignMark(inode, number)) EraseMark(inode.write_loss);
-  inode.write_loss.has_dropped_writes = inode.write_loss.is_drop_reported = false;
+  EraseDrop(inode.write_loss);
 }
 
 void LostWrites::RecordLoss(InodeNumber inode, PendingLoss loss) {
@@ -103,11 +119,14 @@ Task<> LostWrites::WaitUntilStored(InodeNumber inode) {
 }
 
 Result<> LostWrites::CheckNoLoss(const CachedInode& cached) const {
-  if (!HasLoss(cached)) return {};
+  return HasLoss(cached) ? RefuseName(cached.number, "has lost writes") : Result<>();
+}
+
+Result<> LostWrites::RefuseName(InodeNumber inode, std::string_view reason) const {
   Log(LogLevel::kError,
-      "rename or link refused: path={:?} has lost writes; delete or rewrite the file, or accept "
-      "its contents with 'wutong interrupted --release'",
-      ConvertToDisplayPath(session_.DescribePath(cached.number)));
+      "rename or link refused: path={:?} {}; 'wutong interrupted' lists the file: delete or "
+      "rewrite it, or accept its contents with --release",
+      ConvertToDisplayPath(session_.DescribePath(inode)), reason);
   return MakePosixError(EIO);
 }
 
@@ -193,6 +212,7 @@ void LostWrites::ConvertForeignMark(CachedInode& cached) const {
   if (!HasForeignMark(cached.inode, cached.number)) return;
   WriteLoss& loss = cached.inode.write_loss;
   loss.is_drop_reported = !HasUnreportedLoss(cached);
+  loss.replaced_incarnation = loss.has_dropped_writes ? 0 : loss.buffering_incarnation;
   loss.has_dropped_writes = true;
   EraseMark(loss);
 }
@@ -211,7 +231,12 @@ Task<> LostWrites::StorePendingLoss(InodeNumber inode) {
     if (!AffectsContents(pending, locked->GetInode())) break;
     WriteLoss& loss = locked->GetInode().write_loss;
     ConvertForeignMark(*locked->cached);
-    if (!loss.has_dropped_writes && !pending.is_listed) session_.write_marks.ListFile(inode);
+    // This process withdraws the entries that its own marks have become.
+    const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
+    const bool was_listed =
+        loss.has_dropped_writes && !(file && file->buffer_mark.Contains(loss.replaced_incarnation));
+    loss.replaced_incarnation = 0;
+    if (!was_listed && !pending.is_listed) session_.write_marks.ListFile(inode);
     loss.has_dropped_writes = true;
     loss.is_drop_reported = false;
     co_await session_.log.WaitUntilDurable(
@@ -219,6 +244,7 @@ Task<> LostWrites::StorePendingLoss(InodeNumber inode) {
     is_stored = pending_losses.at(inode).repetition_count == pending.repetition_count;
   }
   pending_losses.erase(inode);
+  if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordStoredLoss(inode);
   loss_stored_.NotifyAll();
   const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
   if (file && file->fence_state == FenceState::kCurrent) session_.write_back.EnqueueFile(*file);

@@ -8,6 +8,9 @@ struct CachedInode;
 struct Session;
 class Change;
 
+// Whether `inode`, as it was read without a lock, shows lost writes.
+bool HasStoredLoss(const cluster::ClusterMap& map, const Inode& inode);
+
 // Keeps the loss of accepted writes in the file's inode. See docs/write-back.md#lost-writes.
 //
 // A node gives the inode a durable *buffer mark* before it acknowledges a write that it has only
@@ -45,6 +48,8 @@ class LostWrites {
 
   // For rename and link: fails with EIO if the file has lost writes.
   Result<> CheckNoLoss(const CachedInode& cached) const;
+  // Logs that `inode` gets no new name because it `reason`, and fails with EIO.
+  Result<> RefuseName(InodeNumber inode, std::string_view reason) const;
   // False if the cached inode shows that ReportLoss would return false.
   bool MayHaveUnreportedLoss(InodeNumber inode) const;
   // For fsync(2), which must fail if this returns true: the file has a loss that no fsync has

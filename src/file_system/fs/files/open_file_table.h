@@ -204,6 +204,13 @@ struct InterruptionBacklog {
   Incarnation crashed_incarnation = 0;
 };
 
+// The files whose writers a crash of this node has failed. See crashed_files.h.
+struct CrashedFiles {
+  std::map<InodeNumber, std::set<InodeNumber>> ancestors_by_file;
+  size_t unlocated_count = 0;   // Of the files whose ancestors this incarnation is reading.
+  TimePoint location_deadline;  // No rename waits for them after it.
+};
+
 class OpenFileTable {
  public:
   // Each can have a mark in the log's checkpoint, and one block lists them after a crash.
@@ -236,12 +243,15 @@ class OpenFileTable {
   InterruptionBacklog& GetInterruptionBacklog() { return interruption_backlog_; }
   std::map<InodeNumber, PendingLoss>& GetPendingLosses() { return pending_losses_; }
   const std::map<InodeNumber, PendingLoss>& GetPendingLosses() const { return pending_losses_; }
+  CrashedFiles& GetCrashedFiles() { return crashed_files_; }
+  const CrashedFiles& GetCrashedFiles() const { return crashed_files_; }
 
  private:
   const size_t max_handle_count_;
   ListingMemory listing_memory_;
   InterruptionBacklog interruption_backlog_;
   std::map<InodeNumber, PendingLoss> pending_losses_;
+  CrashedFiles crashed_files_;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::map<InodeNumber, std::shared_ptr<OpenFile>> files_;
   std::map<InodeNumber, TimePoint> change_times_;  // Of each file's latest change.

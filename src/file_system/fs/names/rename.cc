@@ -7,6 +7,8 @@
 
 #include "fs/access_checks.h"
 #include "fs/caching/lock_tags.h"
+#include "fs/files/crashed_files.h"
+#include "fs/names/ancestors.h"
 #include "fs/names/directory_times.h"
 #include "fs/names/name_locks.h"
 #include "fs/names/naming_flush.h"
@@ -42,21 +44,6 @@ struct TreeLock {
   std::set<InodeNumber> target_ancestors;
 };
 
-// Includes `directory`.
-Task<Result<std::set<InodeNumber>>> ListAncestors(Session& session, InodeNumber directory) {
-  std::set<InodeNumber> ancestors;
-  while (directory != kRootInode && directory != 0 && ancestors.insert(directory).second) {
-    co_await YieldIfOverdue();
-    if (const NameCache::Location* location = session.names.FindLocation(directory)) {
-      directory = location->first;
-    } else {
-      directory =
-          CO_TRY(DecodeBlock<Inode>(CO_TRY(co_await session.metadata.Read(directory)))).parent;
-    }
-  }
-  co_return ancestors;
-}
-
 Task<Result<TreeLock>> LockTree(Session& session, const RenameRequest& request) {
   TreeLock tree{co_await session.rename_mutex.Acquire()};
   tree.pin = CO_TRY(co_await session.locks.Acquire(
@@ -64,6 +51,18 @@ Task<Result<TreeLock>> LockTree(Session& session, const RenameRequest& request) 
   tree.source_ancestors = CO_TRY(co_await ListAncestors(session, request.source_parent));
   tree.target_ancestors = CO_TRY(co_await ListAncestors(session, request.target_parent));
   co_return tree;
+}
+
+// Returns one of `moved` that still needs CheckNoLossInDirectory and adds it to `checked`, or 0.
+InodeNumber SelectUncheckedDirectory(const Session& session,
+                                     std::array<const CachedInode*, 2> moved,
+                                     std::set<InodeNumber>& checked) {
+  if (session.open_files.GetCrashedFiles().ancestors_by_file.empty()) return 0;
+  for (const CachedInode* cached : moved) {
+    if (cached != nullptr && cached->inode.IsDirectory() && checked.insert(cached->number).second)
+      return cached->number;
+  }
+  return 0;
 }
 
 Result<> CheckRenamePermission(const RenameRequest& request, const NameLocks& names,
@@ -122,6 +121,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
   const bool is_exchange = request.mode == RenameMode::kExchange;
   std::optional<TreeLock> tree;
   NamingFlush flush(session);
+  std::set<InodeNumber> checked_directories;
   for (bool needs_tree_lock = false;;) {
     if (needs_tree_lock && !tree) tree = CO_TRY(co_await LockTree(session, request));
     NameLocks names(session, {{request.source_parent, request.source_name, true, false},
@@ -141,6 +141,13 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     if (source == target) {
       co_await session.WaitUntilObservable(session.provisional.GetLastSequence());
       co_return outcome;
+    }
+
+    if (const InodeNumber directory = SelectUncheckedDirectory(
+            session, {source, is_exchange ? target : nullptr}, checked_directories)) {
+      names.Unlock();
+      CO_TRY(co_await CheckNoLossInDirectory(session, directory));
+      continue;
     }
 
     // A rename of a file onto a directory fails, but its errno depends on their positions.

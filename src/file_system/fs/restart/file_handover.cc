@@ -174,6 +174,8 @@ SavedFiles FileHandover::SaveFiles() const {
       .marking_incarnations = session_.open_files.GetInterruptionBacklog().marking_incarnations,
       .lists_all_unflushed_blocks = true,
       .pending_losses = table.GetPendingLosses()};
+  for (const auto& [inode, ancestors] : table.GetCrashedFiles().ancestors_by_file)
+    saved.crashed_inodes.insert(inode);
   std::map<InodeNumber, std::vector<SavedHandle>> handles;
   for (const auto& [id, handle] : table.GetHandles()) {
     handles[handle->file->inode].emplace_back(id, handle->is_writable, handle->is_directory,
@@ -239,6 +241,8 @@ void RestoreOpenFiles(OpenFileTable& table, const SavedFiles& saved) {
     }
   }
   if (saved.pending_losses) table.GetPendingLosses() = *saved.pending_losses;
+  for (const InodeNumber inode : saved.crashed_inodes)
+    table.GetCrashedFiles().ancestors_by_file[inode] = {};
   InterruptionBacklog& backlog = table.GetInterruptionBacklog();
   backlog.marking_incarnations = saved.marking_incarnations;
   backlog.crashed_incarnation = saved.crashed_incarnation;

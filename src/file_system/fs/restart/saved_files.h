@@ -48,6 +48,7 @@ struct SavedFiles {
   std::optional<std::map<InodeNumber, PendingLoss>> pending_losses;
   Incarnation crashed_incarnation =
       0;  // The last one of a process that has crashed, if it is known.
+  std::set<InodeNumber> crashed_inodes;  // See CrashedFiles.
 };
 
 }  // namespace wutong::fs

@@ -123,6 +123,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   } else {
     const bool has_owner = (arguments.write_flags & FUSE_WRITE_LOCKOWNER) != 0;
     file->writer.RecordWrite(has_owner ? std::optional(arguments.lock_owner) : std::nullopt);
+    if (write.is_synchronous) handles_.MirrorWriterState(arguments.fh);
     // The kernel raises its size only after the last request of a large write.
     file->record->RecordCall(request.call, KernelInode::Effect::kChangesSize);
     file->record->ExchangeFailedWriter(request.call->thread_id);
@@ -384,6 +385,7 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request, LockHolders& holders)
   } else {
     file->writer.RecordClose(context_.processes, arguments.lock_owner, request.header.pid);
   }
+  handles_.MirrorWriterState(arguments.fh);
   if (context_.file_system.HasFileLocks(file->inode)) {
     co_await context_.file_system.ReleaseFileLocks(arguments.fh, arguments.lock_owner);
   }
@@ -398,6 +400,7 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request, LockHolders& holders)
 Task<Result<>> FileHandlers::HandleSync(Request& request) {
   const fs::HandleId handle = request.arguments.ReadStruct<fuse_fsync_in>().fh;
   const HandleTable::FileCall file = handles_.BeginCall(handle);
+  handles_.MirrorWriterState(handle);
   CO_TRY(co_await FlushFile(*file, "fsync", context_.file_system.SyncFile(handle)));
   request.SendReply();
   co_return Result<>{};

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "fuse/handover/saved_state.h"
 #include "fuse/pages/mapped_stores.h"
 
 namespace wutong::fuse {
@@ -80,6 +81,16 @@ void HandleTable::MirrorHandle(fs::HandleId handle, bool is_directory,
                         .is_program = file.is_program,
                         .needs_flush = file.needs_flush});
   MirrorFlushState(file.inode);
+  MirrorWriterState(handle);
+}
+
+void HandleTable::MirrorWriterState(fs::HandleId handle) {
+  HandleRecord* const record = records_.FindRecord(handle);
+  if (record == nullptr || !record->needs_flush) return;
+  const SavedWriterState writer = files_.at(handle).writer.SaveState();
+  record->has_writer_failed = writer.has_writer_failed;
+  record->was_writer_killed = writer.was_writer_killed;
+  record->last_writer = writer.last_writer.value_or(0);
 }
 
 void HandleTable::MirrorFlushState(fs::InodeNumber inode) {

@@ -64,6 +64,8 @@ class HandleTable {
 
   // Keeps the file's FlushedFileRecord current. Call it before the reply to each change or flush.
   void MirrorFlushState(fs::InodeNumber inode);
+  // Call it before a flush through `handle`, whose writer may then outlive a crash.
+  void MirrorWriterState(fs::HandleId handle);
 
   void ReportWriteFailure(std::string_view operation, fs::InodeNumber inode, const Error& error);
 

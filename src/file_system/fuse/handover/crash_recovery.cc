@@ -16,6 +16,16 @@ std::vector<HandleRecord> ListKernelHandles(const CrashMemory& memory,
   return handles;
 }
 
+SavedWriterState RecoverWriterState(const HandleRecord& handle) {
+  SavedWriterState saved{.has_writer_failed = handle.has_writer_failed,
+                         .was_writer_killed = handle.was_writer_killed};
+  if (handle.last_writer != 0) {
+    saved.last_writer = handle.last_writer;
+    saved.writers.emplace_back(handle.last_writer, std::nullopt);
+  }
+  return saved;
+}
+
 SavedNodeIds RecoverNodeIds(const CrashMemory& memory) {
   std::vector<NodeRecord> nodes = memory.nodes.ListRecords();
   std::ranges::sort(nodes, {}, &NodeRecord::key);
@@ -51,6 +61,7 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
                                 .is_writable = handle.is_writable,
                                 .needs_flush = handle.needs_flush,
                                 .is_direct = handle.is_direct,
+                                .writer = RecoverWriterState(handle),
                                 .is_program = handle.is_program});
   }
   for (const LargeFileRecord& file : memory.large_files.ListRecords()) {
@@ -87,7 +98,8 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
                             const std::set<fs::InodeNumber>& lost_inodes) {
   const std::set<fs::InodeNumber> resumable_inodes = ListResumableFiles(memory);
   std::map<fs::InodeNumber, fs::SavedFile> files;
-  std::set<fs::InodeNumber> changed_inodes;
+  std::set<fs::InodeNumber> failed_inodes;
+  std::set<fs::InodeNumber> changed_inodes;  // Includes the directories of created files.
   for (const HandleRecord& handle : ListKernelHandles(memory, unanswered_uniques)) {
     const bool is_failed_writer = handle.needs_flush && (!resumable_inodes.contains(handle.inode) ||
                                                          lost_inodes.contains(handle.inode));
@@ -97,12 +109,20 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
          .is_directory = handle.is_directory,
          .has_lost_lock = is_failed_writer || handle.has_volatile_state,
          .has_program_lock = handle.is_program});
-    if (is_failed_writer) changed_inodes.insert({handle.inode, handle.directory});
+    if (!is_failed_writer) continue;
+    failed_inodes.insert(handle.inode);
+    changed_inodes.insert({handle.inode, handle.directory});
   }
   fs::SavedFiles saved{.last_handle_id = memory.last_handle,
                        .crashed_incarnation = memory.incarnation};
   saved.pending_losses.emplace();
   for (const fs::InodeNumber inode : lost_inodes) (*saved.pending_losses)[inode] = {};
+  saved.crashed_inodes = lost_inodes;
+  saved.crashed_inodes.merge(failed_inodes);
+  for (const CrashedFileRecord& file : memory.crashed_files.ListRecords()) {
+    saved.crashed_inodes.insert(file.key);
+    if (file.has_pending_loss) (*saved.pending_losses)[file.key] = {};
+  }
   for (auto& [inode, file] : files) {
     file.inode = inode;
     // The close of a writer that continues must check the blocks that it has written so far.
@@ -116,6 +136,17 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
     saved.files.push_back(std::move(file));
   }
   return saved;
+}
+
+void MirrorCrashedFiles(HandlerContext& context) {
+  for (const auto& [inode, has_pending_loss] : context.file_system.ListCrashedFiles()) {
+    context.state.crash_state.crashed_files.StoreRecord({inode, has_pending_loss});
+  }
+}
+
+void RequestDispatcher::RecordStoredLoss(fs::InodeNumber inode) {
+  CrashedFileRecord* const record = context_.state.crash_state.crashed_files.FindRecord(inode);
+  if (record != nullptr) record->has_pending_loss = false;
 }
 
 bool MayFollowUnknownLookup(HandlerContext& context, const Request& request) {
@@ -171,6 +202,7 @@ void RequestDispatcher::RecoverState(const SavedHandlers& saved,
     if (failed_mapper_inodes.contains(inode)) context_.checksums.RecordLostFileLock(inode);
     InvalidateInode(inode);
   }
+  MirrorCrashedFiles(context_);
   holders_.RecoverLostLocks(saved, std::move(store), device);
   working_directories_.RecordLostNameLock(std::nullopt);
 }

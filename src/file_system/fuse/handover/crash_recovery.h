@@ -19,6 +19,9 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
 fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>& unanswered_uniques,
                             const std::set<fs::InodeNumber>& lost_inodes);
 
+// Call it once the state of the previous process has been restored or recovered.
+void MirrorCrashedFiles(HandlerContext& context);
+
 // Whether `request` removes or moves a name whose lookup the crashed process may have answered. The
 // kernel must then repeat the call.
 bool MayFollowUnknownLookup(HandlerContext& context, const Request& request);

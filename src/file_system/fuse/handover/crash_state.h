@@ -43,6 +43,10 @@ struct HandleRecord {
   bool is_direct = false;
   bool is_program = false;
   bool needs_flush = false;
+  // Of its WriterState at the last flush.
+  bool has_writer_failed = false;
+  bool was_writer_killed = false;
+  uint64_t last_writer = 0;         // 0 if it is unknown.
   bool has_volatile_state = false;  // A file lock, or the offsets of a 32-bit listing.
 };
 
@@ -51,6 +55,14 @@ struct FlushedFileRecord {
   static constexpr size_t kCapacity = size_t{1} << 16;
 
   fs::InodeNumber key = 0;
+};
+
+// A file of FileSystem::ListCrashedFiles.
+struct CrashedFileRecord {
+  static constexpr size_t kCapacity = size_t{1} << 20;
+
+  fs::InodeNumber key = 0;
+  bool has_pending_loss = false;
 };
 
 // A node of NodeIdTable.
@@ -106,7 +118,8 @@ struct PageWaitRecord {
 struct CrashMemory {
   bool IsUsable() const {
     return is_complete && !requests.has_overflowed && !handles.has_overflowed &&
-           !nodes.has_overflowed && !shared_memory_files.has_overflowed && !holders.has_overflowed;
+           !crashed_files.has_overflowed && !nodes.has_overflowed &&
+           !shared_memory_files.has_overflowed && !holders.has_overflowed;
   }
 
   // False until the tables have the state of the node's previous process, and once the mount must
@@ -118,6 +131,7 @@ struct CrashMemory {
   SharedSlots<RequestRecord> requests;
   SharedSlots<HandleRecord> handles;
   SharedSlots<FlushedFileRecord> flushed_files;  // A missing record only fails the file's writers.
+  SharedSlots<CrashedFileRecord> crashed_files;
   SharedSlots<NodeRecord> nodes;
   SharedSlots<SharedMemoryRecord> shared_memory_files;
   SharedSlots<HolderRecord> holders;
@@ -132,6 +146,7 @@ struct CrashState {
             SharedTable(memory->requests),
             SharedTable(memory->handles),
             SharedTable(memory->flushed_files),
+            SharedTable(memory->crashed_files),
             SharedTable(memory->nodes),
             SharedTable(memory->shared_memory_files),
             SharedTable(memory->holders),
@@ -142,6 +157,7 @@ struct CrashState {
   SharedTable<RequestRecord> requests;
   SharedTable<HandleRecord> handles;
   SharedTable<FlushedFileRecord> flushed_files;
+  SharedTable<CrashedFileRecord> crashed_files;
   SharedTable<NodeRecord> nodes;
   SharedTable<SharedMemoryRecord> shared_memory_files;
   SharedTable<HolderRecord> holders;

@@ -1,5 +1,6 @@
 // Converts the handlers to and from saved_state.h.
 #include "fuse/dispatcher.h"
+#include "fuse/handover/crash_recovery.h"
 #include "fuse/handover/saved_state.h"
 
 namespace wutong::fuse {
@@ -254,6 +255,7 @@ void RequestDispatcher::RestoreState(const SavedHandlers& saved,
   }
   holders_.RestoreState(saved, std::move(store), device);
   context_.unlinked_inodes.RestoreState(saved);
+  MirrorCrashedFiles(context_);
   has_unreported_crash_ = saved.has_unreported_crash;
   for (const SavedInode& inode : saved.inodes) {
     const InodePointer record = context_.policy.inodes.FindRecord(inode.node);

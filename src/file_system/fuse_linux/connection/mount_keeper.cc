@@ -126,8 +126,9 @@ void MountKeeper::AddRequest(HeldRequest request) {
     WriteMessage(descriptors_.node_device, message.header.unique, 0, {{MakeSegment(reply)}});
   } else if (message.header.opcode == FUSE_FLUSH) {
     // A child closes the descriptors that it has inherited, and may be about to start the node.
-    const uint64_t handle = message.GetArguments().ReadStruct<fuse_flush_in>().fh;
-    AnswerRequest(message, IsFailedWriter(handle, message.header.nodeid) ? ENOTCONN : 0);
+    const auto flush = message.GetArguments().ReadStruct<fuse_flush_in>();
+    if (writer_handles_.contains(flush.fh)) closers_.emplace(flush.fh, flush.lock_owner);
+    AnswerRequest(message, IsFailedWriter(flush.fh, message.header.nodeid) ? ENOTCONN : 0);
   } else if (const int posix_errno = ChooseErrno(message)) {
     AnswerRequest(message, posix_errno);
   } else {
@@ -347,6 +348,11 @@ CrashedMount MountKeeper::MakeCrashedMount() const {
   crashed.mount.watchdog = descriptors_.watchdog;
   crashed.mount.position = memory_.position;
   crashed.mount.handlers = RecoverHandlers(memory_, unanswered_uniques_);
+  // A writer that has closed its descriptor meanwhile may have been killed.
+  for (SavedOpenFile& file : crashed.mount.handlers.open_files) {
+    file.writer.has_writer_failed |=
+        closers_.contains({file.handle, file.writer.last_writer.value_or(0)});
+  }
   crashed.files = RecoverFiles(memory_, unanswered_uniques_, lost_inodes_);
   for (const auto& [message, crash_count] : requests_) {
     crashed.mount.requests.push_back(SaveRequest(message));

@@ -75,8 +75,9 @@ class MountKeeper {
   std::set<FuseNodeId> written_nodes_;  // Of those handles.
   const std::set<fs::InodeNumber> resumable_inodes_ = ListResumableFiles(memory_);
   std::set<fs::InodeNumber> lost_inodes_;  // A write to each has been refused or dropped.
-  std::set<uint64_t> unanswered_uniques_;  // Of the requests that the node has read.
-  std::vector<HeldRequest> requests_;      // In the order of their arrival.
+  std::set<std::pair<fs::HandleId, uint64_t>> closers_;  // The `fh` and `lock_owner` of each FLUSH.
+  std::set<uint64_t> unanswered_uniques_;                // Of the requests that the node has read.
+  std::vector<HeldRequest> requests_;                    // In the order of their arrival.
   size_t page_fill_count_ = 0;
   std::shared_future<std::set<std::string>> mount_names_;  // See Device::FailRequest.
   TimePoint mount_scan_deadline_;
