@@ -329,7 +329,10 @@ size_t WriteBack::CountIncompleteAppendBytes() const {
 void WriteBack::ReleaseDurableChanges(OpenFile& file) {
   // The sequence numbers of a fenced file are those of another log.
   if (file.fence_state != FenceState::kCurrent) return;
+  const size_t previous_bytes = file.buffer.GetMemoryUsage();
   ReleaseChanges(file, session_.log.GetDurableSequence());
+  backlog_limit_.RecordDurableBytes(previous_bytes - file.buffer.GetMemoryUsage(),
+                                    session_.loop.GetTime());
   UpdateUsage(file);
 }
 
@@ -386,7 +389,12 @@ void WriteBack::UpdateUsage(OpenFile& file) {
   usage_.disk_bytes += file.usage.disk_bytes - previous.disk_bytes;
   buffered_bytes_metric_ = static_cast<int64_t>(usage_.memory_bytes);
 
-  buffer_budget_bytes_ = std::min(max_buffer_budget_bytes_, session_.space.GetMaxBufferedBytes());
+  // A falling limit leaves the last eighth to small files while the buffered data drains.
+  const size_t draining_bytes =
+      std::min(buffer_budget_bytes_, usage_.memory_bytes + (usage_.memory_bytes / 7));
+  buffer_budget_bytes_ =
+      std::min({max_buffer_budget_bytes_, session_.space.GetMaxBufferedBytes(),
+                std::max(backlog_limit_.GetMaxBytes(session_.loop.GetTime()), draining_bytes)});
   if (usage_.memory_bytes < GetLargeWriterLimit(buffer_budget_bytes_)) {
     exhaustion_time_.reset();
   } else if (!exhaustion_time_) {

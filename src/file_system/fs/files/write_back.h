@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "fs/files/backlog_limit.h"
 #include "fs/files/open_file_table.h"
 #include "runtime/expiring_semaphore.h"
 
@@ -108,7 +109,8 @@ class WriteBack {
 
   Session& session_;
   const size_t max_buffer_budget_bytes_;
-  size_t buffer_budget_bytes_ = max_buffer_budget_bytes_;  // Lower if the disks are small.
+  size_t buffer_budget_bytes_ = max_buffer_budget_bytes_;  // Lower with small or slow disks.
+  BacklogLimit backlog_limit_;
   ExpiringSemaphore upload_memory_;
   ExpiringSemaphore background_commits_;
 
