@@ -18,10 +18,21 @@ using Transfer = DiskOperation::Transfer;
 
 constexpr Duration kRetryInterval = 10ms;
 
+struct SubmittedRequest : IntrusiveListHook {
+  TimePoint submit_time;
+  std::shared_ptr<const std::string> disk_path;
+};
+
+// Of this thread's event loop, oldest first. They can outlive their disks.
+thread_local IntrusiveList<SubmittedRequest> submitted_requests;
+
 class DirectDisk final : public Disk {
  public:
-  DirectDisk(RealEventLoop& loop, OwnedDescriptor file, uint64_t size)
-      : loop_(loop), file_(std::move(file)), size_(size) {
+  DirectDisk(RealEventLoop& loop, const std::string& path, OwnedDescriptor file, uint64_t size)
+      : loop_(loop),
+        path_(std::make_shared<const std::string>(path)),
+        file_(std::move(file)),
+        size_(size) {
     const auto complete = [this](DiskOperation& operation) {
       CompleteRequest(std::move(static_cast<Request&>(operation).self));
     };
@@ -96,7 +107,7 @@ class DirectDisk final : public Disk {
   Task<Result<>> Flush() override { return Write(0, {}, /*is_durable=*/true); }
 
  private:
-  struct Request : DiskOperation {
+  struct Request : DiskOperation, SubmittedRequest {
     Semaphore::Permit slot;
     size_t expected_size = 0;
     std::vector<Buffer> buffers;
@@ -179,6 +190,9 @@ class DirectDisk final : public Disk {
 
   Condition::Awaiter Submit(const std::shared_ptr<Request>& request) {
     request->self = request;
+    request->submit_time = loop_.GetTime();
+    request->disk_path = path_;
+    submitted_requests.push_back(*request);
     // With io_uring, a flush waits for a kernel worker of normal priority, and so for the renders.
     // See journal/1601-durable-writes-in-a-helper-process.md.
     const bool is_durable = request->has_flush || request->transfer == Transfer::kDurableWrite;
@@ -188,6 +202,7 @@ class DirectDisk final : public Disk {
   }
 
   void CompleteRequest(std::shared_ptr<Request> request) {
+    request->unlink();
     if (request->is_cached_write) ++cached_write_count_;
     if (request->error_number == 0) {
       flushed_count_ = std::max(flushed_count_, request->flushed_count);
@@ -197,6 +212,7 @@ class DirectDisk final : public Disk {
   }
 
   RealEventLoop& loop_;
+  std::shared_ptr<const std::string> path_;
   OwnedDescriptor file_;
   uint64_t size_;
   bool is_private_ = false;
@@ -245,7 +261,7 @@ Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesy
   const off_t size = lseek(file.Get(), 0, SEEK_END);
   if (size < 0) return MakeErrnoError(ErrorCode::kIo, "lseek");
 
-  return std::make_unique<DirectDisk>(loop, std::move(file), size - size % Buffer::kPageSize);
+  return std::make_unique<DirectDisk>(loop, path, std::move(file), size - size % Buffer::kPageSize);
 }
 
 }  // namespace
@@ -272,6 +288,15 @@ Result<std::unique_ptr<Disk>> OpenDirectDisk(RealEventLoop& loop, const std::fil
         fmt::format("cannot open disk {:?}: {}", path.string(), disk.error().message);
   }
   return disk;
+}
+
+Result<> CheckNoStalledDiskRequest(const EventLoop& loop, Duration max_age) {
+  if (submitted_requests.empty()) return {};
+  const SubmittedRequest& oldest = submitted_requests.front();
+  const Duration age = loop.GetTime() - oldest.submit_time;
+  if (age <= max_age) return {};
+  return MakeError(ErrorCode::kTimeout, "disk {:?} has not completed a request for {} s",
+                   *oldest.disk_path, age / 1s);
 }
 
 }  // namespace wutong::real_runtime

@@ -23,4 +23,8 @@ Result<> CreateDiskFile(const std::filesystem::path& path, uint64_t size, uint64
 Result<std::unique_ptr<Disk>> OpenDirectDisk(RealEventLoop& loop, const std::filesystem::path& path,
                                              uint64_t size_if_new = 0, uint64_t prewrite_size = 0);
 
+// Fails with kTimeout if a disk of `loop` has a request older than `max_age`. One that was
+// incomplete when its disk was closed stays so.
+Result<> CheckNoStalledDiskRequest(const EventLoop& loop, Duration max_age);
+
 }  // namespace wutong::real_runtime

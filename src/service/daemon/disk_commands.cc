@@ -59,7 +59,12 @@ Task<Result<std::shared_ptr<Disk>>> OpenDevice(real_runtime::RealEventLoop& loop
       return real_runtime::CreateDiskFile(path, size_if_new, prewrite_size.bytes);
     }));
   }
-  std::shared_ptr<Disk> disk = CO_TRY(co_await OpenWhenUnlocked(loop, path));
+  Result<std::unique_ptr<Disk>> opened = co_await OpenWhenUnlocked(loop, path);
+  // The requests that the node's previous program has left on a slow disk hold its lock.
+  if (!opened && opened.error().code == ErrorCode::kConflict && size_if_new == 0) {
+    opened.error().code = ErrorCode::kUnavailable;
+  }
+  std::shared_ptr<Disk> disk = CO_TRY(std::move(opened));
   // The journal of a smaller disk cannot hold a large log record. A disk with data still opens.
   if (size_if_new > 0 && disk->GetSize() < 64 * kMiB && !HasFormat1Index(config)) {
     co_return MakeError(ErrorCode::kInvalidArgument,

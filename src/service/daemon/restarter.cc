@@ -1,6 +1,7 @@
 #include "daemon/restarter.h"
 
 #include "daemon/mount_lookup.h"
+#include "real_runtime/direct_disk.h"
 #include "runtime/combinators.h"
 
 namespace wutong::daemon {
@@ -16,6 +17,14 @@ constexpr Duration kReplicaTimeout = 10s;
 constexpr Duration kNameExpiryTimeout = 3s;
 constexpr Duration kPageDropTimeout = 30s;
 constexpr Duration kFlushTimeout = 5s;
+constexpr Duration kMaxDiskRequestAge = 2s;
+
+// execve(2) waits without a timeout for the process's io_uring requests and threads.
+Result<> CheckDisksRespond(const EventLoop& loop) {
+  Result<> result = real_runtime::CheckNoStalledDiskRequest(loop, kMaxDiskRequestAge);
+  if (!result) result.error().message += "; wait for the disk, or stop and start the node";
+  return result;
+}
 
 }  // namespace
 
@@ -53,6 +62,7 @@ Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path)
   const cluster::Membership* const membership = FindMembership();
   CO_TRY(co_await CheckSuccessor(program, config_path, config_,
                                  membership == nullptr ? 0 : membership->GetMap().feature_level));
+  CO_TRY(CheckDisksRespond(loop_));
   // Otherwise some groups are unavailable during the restart.
   const auto is_redundant = [this] {
     const cluster::Membership* const current = FindMembership();
@@ -102,6 +112,7 @@ Task<> Restarter::PollUntil(std::function<bool()> predicate, Duration timeout) {
 }
 
 std::optional<std::string> Restarter::AdvanceHandover() {
+  if (const Result<> result = CheckDisksRespond(loop_); !result) return result.error().message;
   fuse::Mount* const mount = mount_.FindConnectedMount();
   if (mount == nullptr) {
     if (node_.GetFileSystem().HasUnflushedFiles()) return "closed files are not flushed";
