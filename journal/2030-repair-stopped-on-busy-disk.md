@@ -23,7 +23,7 @@ A request is charged its part of the bytes that were in progress at its start. I
 The first version repaired at only 11.4 MiB/s onto a busy target. A whole block then fitted one request, so the store's journal write and flush held the throttle while they waited in the queue too.
 Such a target now always paces the data alone, which gives 17.2 MiB/s.
 
-| Real nodes, two sources, one run each | Before (the tester's runs) | After |
+| Real nodes, two busy disks, one run each | Before (the tester's runs) | After |
 | --- | --- | --- |
 | 8 readers, disks of 50 MiB/s | 1.4 MiB/s | 19.5 MiB/s |
 | 8 writers of 2 KiB files, disk writes of 2 ms | 1.2 MiB/s | 34.3 MiB/s |

@@ -17,5 +17,6 @@ The rate limiter mistakes busy cores for a quota, so below the count it applies 
 **Tests.** `BackgroundThrottleTest.BoundsLatencyOfReaderThatStartsDuringCopy` and `BoundsLatencyOfInfrequentReads`. The first version of the former passed without the fix: with one target, the simulated
 source has only 1 MiB queued, behind which a reader without pauses still reaches the count.
 
-**Cost.** Beside 1 to 20 foreground requests a second, a copy no longer has a deep queue: 38 MiB/s instead of 49 on the simulated disk. A device that needs deep queues loses more, which was not measured.
+**Cost.** Beside 1 to 20 foreground requests a second, a copy no longer has a deep queue: 38 MiB/s instead of 49 on the simulated disk. A device that needs deep queues loses far more: in independent, model-run testing
+with a latency of 2 ms and 2 to 10 reads a second, 530 MiB took over 25 s instead of 2.6 s. The request size stays at 32 KiB there, because it cannot tell latency from transfer time. That is open.
 A request after more than 1 s without any still waits once behind the full queue.

@@ -19,4 +19,10 @@ A limit that fell below the buffered bytes would block small frames behind strea
 
 **Cost.** After an idle period or a stall, a node accepts 24 MiB at the speed of memory, instead of about 100 MB per GiB of its budget. Further writes proceed as commits complete.
 
+| Three nodes on 3 shared vCPUs | Before | After |
+| --- | --- | --- |
+| One stream of 256 MiB and its `close`, disks in memory, alternating runs | 462, 450, 482 MiB/s | 536, 485, 488 MiB/s |
+| Eight streams of 32 MiB after 5 s without writes | 369, 324, 280 MiB/s | 293, 343, 376 MiB/s |
+| `bench/overwrites.py`, `disk_ratio` of 64:65536:0 and 256:100000:0, one run | 2.61, 2.24 | 2.58, 2.39 |
+
 **Not covered.** A node that stores under 8 MiB/s, or whose rate falls to less than half within a second or two, can still exceed 5 s.
