@@ -12,6 +12,8 @@ If either is not in the cluster's history, the node ends the mount and executes 
 **What failed.** The persisted map alone lags by 1 s, its tick by an hour, and the runbook has operators delete it. With the exact tick added, a recent backup still passes, because its ticks catch up.
 Exiting, as a rejoin does, would fail each `wutong node start` that follows a kill and a restore within `crash_timeout_seconds`.
 
+The position was at first mirrored only with the lease's deadline. A crash just after a `mkdir` in a new epoch then left an earlier one, and the test failed once. Each reply with an inode now mirrors it first.
+
 **Test.** `test_mount_ends_if_cluster_was_restored_meanwhile`.
 
 **Cost.** One more read of the persisted map per restart. The mount also ends if the controllers have lost an epoch in which nothing was written, which a running process would survive.

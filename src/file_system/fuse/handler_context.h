@@ -39,6 +39,8 @@ struct HandlerContext {
   UnlinkedInodes unlinked_inodes{loop, file_system, processes, policy};
   GatewayListings gateway_listings{processes, state};
   std::shared_ptr<PendingMountTracker> pending_mounts = std::make_shared<NoPendingMounts>();
+  // Stores the node's fs::HistoryPosition for the process that follows a crash.
+  std::function<void()> mirror_position = [] {};
   int64_t& alias_count = loop.GetMetrics().GetValue("fuse_directory_aliases_total");
   int64_t& retry_count = loop.GetMetrics().GetValue("fuse_rename_retries_total");
 };

@@ -93,6 +93,7 @@ bool SendEntry(HandlerContext& context, Request& request, const EntryReply& entr
   fuse_entry_out reply{.attr = ConvertAttributes(entry.attributes)};
   Duration attribute_timeout{};
   if (entry.record) {
+    context.mirror_position();  // A cluster that is restored to before it may reuse this number.
     reply.nodeid = std::to_underlying(entry.record->GetNode());
     ++entry.record->lookup_count;
     if (S_ISFIFO(entry.attributes.status.mode)) {

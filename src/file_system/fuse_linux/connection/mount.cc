@@ -69,6 +69,10 @@ class MountHandlers final : public MessageHandlers {
         sync_calls_(loop, file_system, *parts.kernel, *parts.processes, dispatcher_,
                     parts.mount_point, parts.kernel->GetWatchdog()) {
     dispatcher_.SetPendingMounts(parts.pending_mounts);
+    dispatcher_.GetContext().mirror_position = [&state = parts.connection->GetState().crash_state,
+                                                get_position = parts.get_position] {
+      if (state.memory) state.memory->position = get_position();
+    };
     const SavedMount* const saved = predecessor.saved;
     // A node must also start while its runtime directory is full.
     if (auto memory = MapLockNameFile(parts.lock_name_path)) {
@@ -374,7 +378,7 @@ class FuseMount final : public Mount {
     while (true) {
       const TimePoint deadline = file_system_.GetLeaseDeadline();
       parts_.kernel->GetWatchdog().SetLeaseDeadline(deadline);
-      if (const auto& memory = GetCrashState().memory) memory->position = parts_.get_position();
+      handlers_.GetDispatcher().GetContext().mirror_position();
       const TimePoint next_time = loop_.GetTime() + kLeaseUpdateInterval;
       if (deadline > next_time) co_await Sleep(kLeaseUpdateInterval);
       while (file_system_.GetLeaseDeadline() == deadline && loop_.GetTime() < next_time) {
