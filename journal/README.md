@@ -509,6 +509,9 @@ the [manual](../README.md#manual) describes the present.
 - [A resync starved a reader that started after it](2031-resync-starved-late-reader.md)
 - [`set-replica-count 2` deleted the last valid copy](1998-lower-replica-count.md)
 - [A repeated `accept-loss` omitted the files with old contents](1999-repeated-accept-loss.md)
+- [The write buffers held more than the disks store in 5 s](2032-write-buffers-outlasted-5s.md)
+- [A restart ended the node if a disk write was slow](2033-restart-beside-slow-disk.md)
+- [A restart beside a hung disk hung the mount](2034-restart-beside-hung-disk.md)
 
 ### Mounts and commands
 
@@ -755,6 +758,7 @@ the [manual](../README.md#manual) describes the present.
 - [After a restart or a rejoin, a node overwrote a program that a peer ran](1932-unannounced-writers.md)
 - [An orderly stop listed closed files as interrupted](1939-stop-listed-closed-files.md)
 - [A child process, a reader's lock or `fallocate` left a closed file with one copy](1940-any-flush-ended-the-check.md)
+- [A job could publish a partial file by renaming its directory](1915-directory-of-partial-file.md)
 
 ### Other
 
