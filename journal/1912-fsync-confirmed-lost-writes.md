@@ -7,8 +7,8 @@
 **Fix.** The inode records whether an `fsync` has reported the loss (entry 1910). The report need not be durable, because without it only a further `fsync` fails.
 Failing every `fsync` until a release was rejected: a database could not even roll back.
 
+A further independent test found that the stalled `fsync` of a killed caller still counted as the report. An abandoned call now reports nothing (`test_fsync_of_killed_caller_is_no_report`).
+
 **Tests.** `LostWriteTest.EachLossIsReported`, `FailedCloseAfterAFenceIsNoReport` and `LaterWriterDoesNotHideTheLoss`.
 
 **Cost.** None while the inode is cached and has no loss. The `fsync` that reports takes X. One through a failed descriptor now waits for the cluster.
-
-**Still open.** An `fsync` whose caller is killed while it waits consumes the report. `FileSystem::SyncFile` would have to pass its `CallStatus` to `ReportLoss`; that has not been tried.

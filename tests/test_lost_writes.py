@@ -284,7 +284,6 @@ def test_move_does_not_publish_copy_of_partial_file(cluster):
     assert get_errno(shutil.move, mount / "partial", mount / "frame") == errno.EIO
 
 
-@pytest.mark.xfail(strict=True, reason="the report ignores whether its caller was killed")
 def test_fsync_of_killed_caller_is_no_report(cluster):
     peer, _, mount = cluster.mounts
     (peer / "partial").write_bytes(b"old")

@@ -339,7 +339,7 @@ class FileSystem {
   virtual Task<Result<>> Flush(HandleId handle) = 0;
   // For fsync(2): like Flush, but includes the writes of other nodes. For a directory, makes this
   // node's changes to its entries durable. Fails once after any node has lost writes to the file.
-  virtual Task<Result<>> SyncFile(HandleId handle) = 0;
+  virtual Task<Result<>> SyncFile(HandleId handle, const CallStatus* call = nullptr) = 0;
   // For syncfs(2): flushes every file that is open on this node.
   virtual Task<Result<>> SyncAllFiles() = 0;
   // Returns when the earlier writes to all files are in the log, or have been dropped. Unlike a

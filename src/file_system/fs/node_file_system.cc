@@ -427,19 +427,20 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
-  Task<Result<>> SyncFile(HandleId id) override {
+  Task<Result<>> SyncFile(HandleId id, const CallStatus* call) override {
     const Result<> result =
-        co_await RunOnHandle<void>(id, [](Session& session, Handle& handle) -> Task<Result<>> {
+        co_await RunOnHandle<void>(id, [call](Session& session, Handle& handle) -> Task<Result<>> {
           // Only under the lease does a cached lock show that no peer has unflushed writes.
           co_await session.membership.WaitForLease();
           co_return co_await FlushAndRefreshReaders(session, *handle.file,
-                                                    fs::SyncFile(session, handle));
+                                                    fs::SyncFile(session, handle, call));
         });
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (result || !handle || handle->is_directory) co_return result;
     // The failure of a handle reports the file's lost writes too.
-    std::ignore = co_await runner_.Run<bool>(
-        [&](Session& session) { return session.lost_writes.ReportLoss(handle->file->inode); });
+    std::ignore = co_await runner_.Run<bool>([&](Session& session) {
+      return session.lost_writes.ReportLoss(handle->file->inode, call);
+    });
     co_return result;
   }
 

@@ -189,7 +189,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   co_return offset;
 }
 
-Task<Result<>> SyncFile(Session& session, Handle& handle) {
+Task<Result<>> SyncFile(Session& session, Handle& handle, const CallStatus* call) {
   OpenFile& file = *handle.file;
   if (handle.is_directory) {
     const Result<> synced = co_await SyncDirectory(session, file.inode);
@@ -202,7 +202,7 @@ Task<Result<>> SyncFile(Session& session, Handle& handle) {
   // Another node makes its writes durable before it gives up X.
   if (!holds_lock) std::ignore = CO_TRY(co_await session.locks.Acquire({file.inode, lock::kModeS}));
   CO_TRY(co_await FlushOnPeers(session, file.inode));
-  if (may_have_loss && CO_TRY(co_await session.lost_writes.ReportLoss(file.inode))) {
+  if (may_have_loss && CO_TRY(co_await session.lost_writes.ReportLoss(file.inode, call))) {
     // One failure reports both records of the loss.
     CO_TRY(handle.ReportDroppedChanges());
     co_return MakePosixError(EIO);

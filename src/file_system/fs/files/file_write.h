@@ -14,6 +14,6 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
 Task<Result<>> ClearSetIdBitsDurably(Session& session, CachedInode& cached, const CallStatus* call);
 
 // Implements FileSystem::SyncFile.
-Task<Result<>> SyncFile(Session& session, Handle& handle);
+Task<Result<>> SyncFile(Session& session, Handle& handle, const CallStatus* call);
 
 }  // namespace wutong::fs

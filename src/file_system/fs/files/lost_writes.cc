@@ -137,7 +137,7 @@ bool LostWrites::MayHaveUnreportedLoss(InodeNumber inode) const {
 }
 
 // The report need not be durable: without it, a later fsync fails too.
-Task<Result<bool>> LostWrites::ReportLoss(InodeNumber inode) {
+Task<Result<bool>> LostWrites::ReportLoss(InodeNumber inode, const CallStatus* call) {
   co_await WaitUntilStored(inode);
   Result<LockedInode> locked = co_await LockInodeForRead(session_, inode);
   if (!locked && GetPosixErrno(locked.error()) == ESTALE) co_return false;
@@ -151,6 +151,8 @@ Task<Result<bool>> LostWrites::ReportLoss(InodeNumber inode) {
   if (co_await IsLockedBySqlite(session_, inode, parent, std::move(name))) co_return false;
   co_await session_.log.WaitForCapacity();
   locked = co_await LockInodeForWrite(session_, inode);
+  // CheckNotAbandoned would also refuse a former lock holder, which may call fsync(2).
+  if (call != nullptr && call->is_abandoned) co_return MakePosixError(EINTR);
   if (locked && HasUnreportedLoss(*locked->cached)) {
     // The mark stays, because a node that was only fenced can still store its buffer.
     WriteLoss& loss = locked->GetInode().write_loss;

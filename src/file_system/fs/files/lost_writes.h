@@ -53,8 +53,8 @@ class LostWrites {
   // False if the cached inode shows that ReportLoss would return false.
   bool MayHaveUnreportedLoss(InodeNumber inode) const;
   // For fsync(2), which must fail if this returns true: the file has a loss that no fsync has
-  // reported. The caller must not suspend before its reply.
-  Task<Result<bool>> ReportLoss(InodeNumber inode);
+  // reported. The caller must not suspend before its reply. An abandoned `call` reports nothing.
+  Task<Result<bool>> ReportLoss(InodeNumber inode, const CallStatus* call);
   // Implements NodeFileSystem::ReleaseLostWrites.
   Task<Result<bool>> ReleaseFile(InodeNumber inode);
 

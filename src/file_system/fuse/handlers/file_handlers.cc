@@ -401,7 +401,8 @@ Task<Result<>> FileHandlers::HandleSync(Request& request) {
   const fs::HandleId handle = request.arguments.ReadStruct<fuse_fsync_in>().fh;
   const HandleTable::FileCall file = handles_.BeginCall(handle);
   handles_.MirrorWriterState(handle);
-  CO_TRY(co_await FlushFile(*file, "fsync", context_.file_system.SyncFile(handle)));
+  CO_TRY(
+      co_await FlushFile(*file, "fsync", context_.file_system.SyncFile(handle, &request.status)));
   request.SendReply();
   co_return Result<>{};
 }
