@@ -18,3 +18,6 @@ The late caller's negative control still needs the node's pause to start within 
 
 `test_stopped_controller_votes_at_once_after_another_has_died` once hung for 20 minutes. A thread of its load had a file open when the quorum ended, and the forked `wutong local start` waited in the `close` of that inherited descriptor.
 Starting the node from another shell released it. `PublishLoad` now makes the same calls in worker processes.
+
+`test_backfill_resumes_after_a_second_failure` assumed that a node lacks exactly a third of 768 MiB, and allowed 32 MiB more. In 1 of 3 runs of this release, and 1 of 2 of 0.3.0, it had started with 480 MiB instead of 512, and copied the 288 that it lacked.
+The bound now follows from that node's used bytes. Its wait also read two statuses, and could end after 68 MiB; it now reads one.

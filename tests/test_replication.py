@@ -117,15 +117,18 @@ def test_backfill_resumes_after_a_second_failure(create_cluster, role):
                                range(16 * MIB, 16 * MIB + 16))
     for name in publish_files(cluster.mounts[2], "deleted"):
         (cluster.mounts[0] / name).unlink()
+    total_bytes = sum(map(len, files.values()))
+    wait_until(lambda: sum(cluster.get_node(index)["used_bytes"] for index in (2, 3, 4))
+               >= 2 * total_bytes)
+    missing_bytes = total_bytes - cluster.get_node(3)["used_bytes"]
     cluster.erase_nodes(2)
     failed_index = 3 if role == "target" else 4
     wait_until(lambda: get_copied_bytes(cluster, 3) > 64 * MIB, interval=0)
     cluster.kill_nodes(failed_index)
     cluster.start_node(failed_index)
-    wait_until(lambda: cluster.get_status()["degraded_group_count"] == 0
-               and cluster.get_status()["unavailable_groups"] == [])
-    # Each of the two lacked a third of the bytes, and none is copied twice.
-    missing_bytes = sum(map(len, files.values())) / 3
+    wait_until(lambda: (status := cluster.get_status())["degraded_group_count"] == 0
+               and status["unavailable_groups"] == [])
+    # No byte is copied twice.
     assert get_copied_bytes(cluster, 3) < missing_bytes + (-16 if role == "target" else 32) * MIB
     cluster.remove_node(2)
     assert sorted(os.listdir(cluster.mounts[1])) == sorted(files)
