@@ -21,3 +21,5 @@ Starting the node from another shell released it. `PublishLoad` now makes the sa
 
 `test_backfill_resumes_after_a_second_failure` assumed that a node lacks exactly a third of 768 MiB, and allowed 32 MiB more. In 1 of 3 runs of this release, and 1 of 2 of 0.3.0, it had started with 480 MiB instead of 512, and copied the 288 that it lacked.
 The bound now follows from that node's used bytes. Its wait also read two statuses, and could end after 68 MiB; it now reads one.
+
+`operator_accept_loss_fails_beside_lost_found_link` once failed in its set-up, because the two lost disks left no inode without an entry. Its 2,000 files are now in 16 directories instead of 4. That is less likely to miss, but not certain.

@@ -24,7 +24,9 @@ from operator_machines import (
 
 def accept_loss(root_directory: Path) -> str:
     observer, *_ = machines = create_cluster(root_directory, 5)
-    write_files(machines, "shot", 2000, 50, thread_count=5)
+    # The two disks may have no stripe of any one directory.
+    for name in ("shot", "second", "third", "fourth"):
+        write_files(machines, name, 500, 50, thread_count=5)
     path = observer.mount / "lost+found"
     assert (
         call_with_timeout(lambda: path.mkdir() if IS_CONTROL else path.symlink_to("shot"), 20)
