@@ -133,7 +133,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     co_return *buffered_offset;
   }
   SpaceReservation reservation = CO_TRY(co_await ReserveWriteSpace(session, file, request));
-  bool has_room = write_back.HasRoom(file) || co_await write_back.WaitForRoom(file);
+  const bool has_room = write_back.HasRoom(file) || co_await write_back.WaitForRoom(file);
   if (request.is_synchronous && file.unflushed_name) {
     // This is the first request of its call. A peer that has the name's lock may wait for the
     // file's.
@@ -154,8 +154,6 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
       !session.lost_writes.HasDurableMark(*locked.cached, file)) {
     const LostWrites::MarkPin mark =
         co_await session.lost_writes.PinDurableMark(*locked.cached, file);
-    // Every write that has waited for a mark meanwhile has seen the same room.
-    if (has_room && !write_back.HasRoom(file)) has_room = co_await write_back.WaitForRoom(file);
     write = CO_TRY(co_await PlaceWrite(session, locked, file, request, call));
   }
   auto [offset, data] = std::move(write);
