@@ -42,3 +42,5 @@ and a database whose writer died between a write and its `fsync` gives the next 
 - An independent, model-run review found that a peer's write during a fence made a mark without data a permanent loss, which the rejoined node then withdrew from the list. The inode now names the replaced mark, so that node can clear it (`LossEndsWhenAFencedNodeHasBufferedNothing`).
   It also found that a prefetched mark left its file among the flushed ones of `CrashMemory`, and that the simulation's checker excused every `EIO` after one create without a reply.
 - `test_loops_across_fence` expected no error on the peers of a fenced lock holder, whose dropped increment one of them must now report. It bounds their errors by the fenced node's.
+- 350 concurrent writes all passed the check for buffer room, and then waited for their marks. The writer's peak memory was 136 MiB instead of 99, and `test_hostile_shapes.py` failed once at 203 of 192 MiB.
+  Flushing such writes at once left that test at up to 185 MiB. Waiting for room under the inode's lock deadlocked in two fixed seeds. Such a write now starts again without the lock: 147 MiB, against 150 for 0.3.0, in one run each.

@@ -152,8 +152,15 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   const bool is_flushed = request.is_synchronous || (!has_room && !request.may_be_continued);
   if (!is_flushed && !write.data.empty() &&
       !session.lost_writes.HasDurableMark(*locked.cached, file)) {
-    const LostWrites::MarkPin mark =
-        co_await session.lost_writes.PinDurableMark(*locked.cached, file);
+    LostWrites::MarkPin mark = co_await session.lost_writes.PinDurableMark(*locked.cached, file);
+    // Every write that has waited for a mark meanwhile has seen the same room. The commits that
+    // make room can depend on this lock, so the write starts again without it.
+    if (has_room && !write_back.HasRoom(file)) {
+      mark.reset();
+      locked = {};
+      reservation.reset();
+      co_return co_await WriteFile(session, file, request, call, buffered_offset);
+    }
     write = CO_TRY(co_await PlaceWrite(session, locked, file, request, call));
   }
   auto [offset, data] = std::move(write);
