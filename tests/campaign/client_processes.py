@@ -1,10 +1,13 @@
 """The processes that run the workload on a mount, and read its results back."""
 
+import contextlib
 import multiprocessing
 import os
 import time
 from collections.abc import Callable
 from pathlib import Path
+
+from local_cluster import list_descendants
 
 from .bystanders import BYSTANDER_DIRECTORY, read_bystander_files
 from .file_calls import FileCalls
@@ -108,9 +111,23 @@ def start_process(function: Callable[..., None], *arguments: object) -> multipro
     return process
 
 
+def describe_blocked_calls(pid: int) -> str:
+    """Returns the system call, descriptors and kernel stack of `pid` and of each descendant."""
+    lines = []
+    for member in (pid, *list_descendants(pid)):
+        directory = Path(f"/proc/{member}")
+        with contextlib.suppress(OSError):  # It has exited.
+            lines.append(f"process {member}: system call {(directory / 'syscall').read_text()}")
+            lines += [f"{link.name}: {link.readlink()}\n" for link in directory.glob("fd/*")
+                      if link.readlink().is_absolute()]
+            lines.append((directory / "stack").read_text())
+    return "".join(lines)
+
+
 def join_processes(processes: list[multiprocessing.Process], timeout: float) -> None:
     deadline = time.monotonic() + timeout
     for process in processes:
         process.join(max(0.0, deadline - time.monotonic()))
-        assert process.exitcode is not None, f"process {process.pid} is stalled after {timeout} s"
+        assert process.exitcode is not None, (
+            f"{process.name} is stalled after {timeout} s\n{describe_blocked_calls(process.pid)}")
         assert process.exitcode == 0, f"process {process.pid} has exit code {process.exitcode}"
