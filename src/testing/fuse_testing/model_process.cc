@@ -305,7 +305,8 @@ Task<Result<ModelProcess::Descriptor>> ModelProcess::OpenFile(std::string path, 
       });
 }
 
-Task<Result<ModelProcess::Descriptor>> ModelProcess::CreateFile(std::string path) {
+Task<Result<ModelProcess::Descriptor>> ModelProcess::CreateFile(std::string path,
+                                                                uint32_t extra_flags) {
   co_return co_await RunSystemCall(
       SystemCall::kOpen, [&](bool revalidates) -> Task<Result<Descriptor>> {
         const Location location = CO_TRY(co_await WalkToParent(path, revalidates));
@@ -315,7 +316,7 @@ Task<Result<ModelProcess::Descriptor>> ModelProcess::CreateFile(std::string path
         if (CO_TRY(co_await FindEntry(location, revalidates, /*has_lock=*/true))->inode) {
           co_return MakePosixError(EEXIST);
         }
-        const fuse_create_in arguments{O_WRONLY | O_CREAT, S_IFREG | 0644};
+        const fuse_create_in arguments{O_WRONLY | O_CREAT | extra_flags, S_IFREG | 0644};
         const std::string reply = CO_TRY(co_await SendRequest(
             FUSE_CREATE, parent, EncodeArguments(arguments) + location.name + '\0'));
         const EntryPointer entry = CO_TRY(co_await AddEntry(location, reply, /*version=*/0));

@@ -36,8 +36,8 @@ class ModelProcess {
   Task<Result<>> RenamePath(std::string source, std::string target, uint32_t flags = 0);
 
   Task<Result<Descriptor>> OpenFile(std::string path, uint32_t flags);
-  // An open with O_WRONLY and O_CREAT of a name that must be absent.
-  Task<Result<Descriptor>> CreateFile(std::string path);
+  // An open with O_WRONLY, O_CREAT and `extra_flags` of a name that must be absent.
+  Task<Result<Descriptor>> CreateFile(std::string path, uint32_t extra_flags = 0);
   // Returns the number of entries, including "." and "..".
   Task<Result<size_t>> ListDirectory(std::string path);
   Task<> CloseFile(Descriptor file);
