@@ -196,6 +196,9 @@ struct GroupRecord {
   uint32_t merge_count = 0;
   bool may_lack_epochs = false;   // See cluster/edits/unverified_groups.h.
   bool has_slow_replica = false;  // A node of `write_set` is slow, so new blocks avoid the group.
+  // Only in group 0, from feature level 4: the generation of the file handles of a new mount. Each
+  // merge replaces it, because it may have followed a restore.
+  uint32_t handle_generation = 0;
 
   bool HasObsoleteCopy(uint64_t uuid) const {
     return std::ranges::count(obsolete_copy_uuids, uuid) > 0;
