@@ -42,10 +42,13 @@ ssize_t ReceiveBytes(const OwnedDescriptor& socket, char* output, size_t max_siz
 
 }  // namespace
 
-TcpConnection::TcpConnection(RealEventLoop& loop, OwnedDescriptor socket, Address peer_address)
+TcpConnection::TcpConnection(RealEventLoop& loop, DelayedAckRestorer& ack_restorer,
+                             OwnedDescriptor socket, Address peer_address)
     : loop_(loop),
       socket_(std::make_shared<OwnedDescriptor>(std::move(socket))),
       watcher_(loop, socket_->Get()),
+      ack_restorer_(ack_restorer),
+      restored_socket_(socket_->Get()),
       peer_address_(std::move(peer_address)),
       background_writer_(loop) {}
 
@@ -154,7 +157,7 @@ Task<Result<Buffer>> TcpConnection::Receive(size_t max_size) {
     const auto receive_rest = [socket = socket_, rest = frame.Slice(position, size - position)] {
       return ReceiveBytes(*socket, auto(rest).GetMutableData(), rest.size());
     };
-    position += CO_TRY(CheckRead(co_await RunBulkWork(size - position, receive_rest)));
+    position += CO_TRY(RecordRead(co_await RunBulkWork(size - position, receive_rest)));
     if (position == size) co_return frame;
     co_await watcher_.WaitUntilReadable();
   }
@@ -164,14 +167,17 @@ Result<> TcpConnection::ReadAhead() {
   // On the stack, so that an idle connection holds no buffer.
   std::array<char, kReadAheadSize> bytes;
   std::ranges::copy(input_.GetView(), bytes.data());
-  const size_t size = TRY(CheckRead(
+  const size_t size = TRY(RecordRead(
       ReceiveBytes(*socket_, bytes.data() + input_.size(), bytes.size() - input_.size())));
   input_ = Buffer::CopyFrom({bytes.data(), input_.size() + size});
   return {};
 }
 
-Result<size_t> TcpConnection::CheckRead(ssize_t result) const {
-  if (result > 0) return result;
+Result<size_t> TcpConnection::RecordRead(ssize_t result) {
+  if (result > 0) {
+    ack_restorer_.RecordReceive(restored_socket_);
+    return result;
+  }
   if (send_error_number_ != 0) {
     return MakeErrnoError(ErrorCode::kUnavailable, "send", send_error_number_);
   }

@@ -3,6 +3,7 @@
 #include <boost/container/devector.hpp>
 #include <string>
 
+#include "real_runtime/delayed_ack_restorer.h"
 #include "real_runtime/descriptor_watcher.h"
 #include "real_runtime/posix.h"
 #include "runtime/network.h"
@@ -13,7 +14,9 @@ namespace wutong::real_runtime {
 // of large transfers are bulk work.
 class TcpConnection final : public Connection, private BatchedOutput {
  public:
-  TcpConnection(RealEventLoop& loop, OwnedDescriptor socket, Address peer_address);
+  // `ack_restorer` must outlive this object.
+  TcpConnection(RealEventLoop& loop, DelayedAckRestorer& ack_restorer, OwnedDescriptor socket,
+                Address peer_address);
   ~TcpConnection() override;
 
   void Send(const Encoder& header, const Encoder& body) override;
@@ -37,13 +40,15 @@ class TcpConnection final : public Connection, private BatchedOutput {
   void DropSentBytes(size_t size);
   Task<> WriteInBackground(bool is_socket_full);
   // `result` is as for RecordWrite. Returns 0 if no byte was available.
-  Result<size_t> CheckRead(ssize_t result) const;
+  Result<size_t> RecordRead(ssize_t result);
   Result<> ReadAhead();
   Buffer TakeInput(size_t size);
 
   RealEventLoop& loop_;
   std::shared_ptr<const OwnedDescriptor> socket_;  // Shared with bulk work.
   DescriptorWatcher watcher_;
+  DelayedAckRestorer& ack_restorer_;
+  DelayedAckRestorer::Socket restored_socket_;
   Address peer_address_;
   Buffer input_;
   boost::container::devector<Segment> output_;

@@ -110,8 +110,11 @@ Result<OwnedDescriptor> CreateSocket(const SocketAddress& address) {
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(RealEventLoop& loop, OwnedDescriptor socket)
-      : loop_(loop), socket_(std::move(socket)), watcher_(loop, socket_.Get()) {}
+  TcpListener(RealEventLoop& loop, DelayedAckRestorer& ack_restorer, OwnedDescriptor socket)
+      : loop_(loop),
+        ack_restorer_(ack_restorer),
+        socket_(std::move(socket)),
+        watcher_(loop, socket_.Get()) {}
 
   Task<std::unique_ptr<Connection>> Accept() override {
     while (true) {
@@ -119,7 +122,7 @@ class TcpListener final : public Listener {
       OwnedDescriptor accepted(
           accept4(socket_.Get(), peer.Get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (accepted.IsValid()) {
-        co_return std::make_unique<TcpConnection>(loop_, std::move(accepted),
+        co_return std::make_unique<TcpConnection>(loop_, ack_restorer_, std::move(accepted),
                                                   FormatAddress(peer.Format()));
       }
       if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
@@ -140,13 +143,14 @@ class TcpListener final : public Listener {
 
  private:
   RealEventLoop& loop_;
+  DelayedAckRestorer& ack_restorer_;
   OwnedDescriptor socket_;
   DescriptorWatcher watcher_;
 };
 
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(RealEventLoop& loop) : loop_(loop) {}
+  explicit TcpNetwork(RealEventLoop& loop) : loop_(loop), ack_restorer_(loop) {}
 
   Result<std::unique_ptr<Listener>> Listen(const Address& address) override {
     SocketAddress local = TRY(ResolveAddress(TRY(ParseAddress(address)), 0)).front();
@@ -155,7 +159,7 @@ class TcpNetwork final : public Network {
       const int error_number = errno;
       return MakeErrnoError(ErrorCode::kUnavailable, "cannot listen on " + address, error_number);
     }
-    return std::make_unique<TcpListener>(loop_, std::move(socket));
+    return std::make_unique<TcpListener>(loop_, ack_restorer_, std::move(socket));
   }
 
   Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
@@ -167,7 +171,9 @@ class TcpNetwork final : public Network {
     for (const SocketAddress& candidate : *candidates) {
       auto socket = (co_await RunWithTimeout(ConnectSocket(candidate), kConnectTimeout))
                         .value_or(MakeErrnoError(ErrorCode::kUnavailable, "connect", ETIMEDOUT));
-      if (socket) co_return std::make_unique<TcpConnection>(loop_, *std::move(socket), address);
+      if (socket)
+        co_return std::make_unique<TcpConnection>(loop_, ack_restorer_, *std::move(socket),
+                                                  address);
       error = socket.error();
     }
     co_return std::unexpected(error);
@@ -189,6 +195,7 @@ class TcpNetwork final : public Network {
   }
 
   RealEventLoop& loop_;
+  DelayedAckRestorer ack_restorer_;
   const std::shared_ptr<NameCache> names_ = std::make_shared<NameCache>();
 };
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "real_runtime/tcp_connection.h"
@@ -94,7 +96,7 @@ class TcpConnectionTest : public ::testing::Test {
   void SetUp() override {
     int sockets[2];
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets), 0);
-    connection_.emplace(loop_, OwnedDescriptor(sockets[0]), "peer");
+    connection_.emplace(loop_, ack_restorer_, OwnedDescriptor(sockets[0]), "peer");
     peer_ = OwnedDescriptor(sockets[1]);
   }
   Task<> WriteBytewise(std::string bytes) {
@@ -107,6 +109,7 @@ class TcpConnectionTest : public ::testing::Test {
   Result<Buffer> Receive() { return loop_.RunTask(connection_->Receive(100)); }
 
   RealEventLoop loop_;
+  DelayedAckRestorer ack_restorer_{loop_};
   OwnedDescriptor peer_;
   std::optional<TcpConnection> connection_;
   TaskScope scope_{loop_};
@@ -129,6 +132,56 @@ TEST_F(TcpConnectionTest, ReceiveReportsSendFailure) {
   ASSERT_EQ(shutdown(peer_.Get(), SHUT_RD), 0);
   connection_->Send(Encoder(), Encoder());
   EXPECT_THAT(Receive().error().message, HasSubstr("send"));
+}
+
+class IdleConnectionTest : public TcpConnectionTest {
+ protected:
+  void SetUp() override {
+    const OwnedDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
+    socklen_t size = sizeof(address);
+    ASSERT_EQ(bind(listener.Get(), generic_address, size), 0);
+    ASSERT_EQ(listen(listener.Get(), 1), 0);
+    ASSERT_EQ(getsockname(listener.Get(), generic_address, &size), 0);
+    peer_ = OwnedDescriptor(socket(AF_INET, SOCK_STREAM, 0));
+    ASSERT_EQ(connect(peer_.Get(), generic_address, size), 0);
+    connection_.emplace(loop_, ack_restorer_,
+                        OwnedDescriptor(accept(listener.Get(), nullptr, nullptr)), "peer");
+  }
+  uint32_t CountSegmentsToPeer() const {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    EXPECT_EQ(getsockopt(peer_.Get(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+    return info.tcpi_segs_in;
+  }
+  Task<> ReceiveEmptyFrame() {
+    const FrameSize size = 0;
+    EXPECT_EQ(write(peer_.Get(), &size, sizeof(size)), sizeof(size));
+    EXPECT_TRUE(co_await connection_->Receive(0));
+  }
+  // Returns the number of segments that answer a request which follows a response and an idle time.
+  Task<uint32_t> CountSegmentsOfResponse() {
+    co_await ReceiveEmptyFrame();
+    co_await Sleep(500ms);
+    const uint32_t initial_count = CountSegmentsToPeer();
+    co_await ReceiveEmptyFrame();
+    connection_->Send(Encoder(), Encoder());
+    for (FrameSize size = 0; recv(peer_.Get(), &size, sizeof(size), MSG_DONTWAIT) < 0;) {
+      co_await Sleep(1ms);
+    }
+    co_return CountSegmentsToPeer() - initial_count;
+  }
+};
+
+TEST_F(IdleConnectionTest, ResponseCarriesAcknowledgementOfRequest) {
+  // If this thread waits for a CPU for 40 ms, the delayed ACK precedes the response.
+  constexpr int kMaxAttemptCount = 40;
+  uint32_t segment_count = 0;
+  for (int attempt = 0; attempt < kMaxAttemptCount && segment_count != 1; ++attempt) {
+    segment_count = loop_.RunTask(CountSegmentsOfResponse());
+  }
+  EXPECT_EQ(segment_count, 1);
 }
 
 }  // namespace
