@@ -346,6 +346,9 @@ class FileSystem {
   // flush, this neither waits for a running append nor restores redundancy.
   virtual Task<> CommitAllFiles() = 0;
   virtual Task<> CommitFile(InodeNumber inode) = 0;  // The same for one file.
+  // Like CommitFile, but returns once the writes are appended to the log. They are durable no later
+  // than any subsequent change of the same incarnation.
+  virtual Task<> AppendFileToLog(InodeNumber inode) = 0;
   // The files that have been changed at or after `time`, and in which a fence would redo a change.
   virtual std::vector<InodeNumber> ListChangedFiles(TimePoint time) = 0;
   // Whether a fence would redo a change of the file.

@@ -463,6 +463,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
+  Task<> AppendFileToLog(InodeNumber inode) override {
+    // As in CommitFile.
+    std::ignore = co_await runner_.Run<void>([inode](Session& session) -> Task<Result<>> {
+      const std::shared_ptr<OpenFile> file = session.open_files.FindFile(inode);
+      if (!file || !file->HasVolatileChanges()) co_return {};
+      co_return co_await session.write_back.AppendToLog(*file);
+    });
+  }
+
   std::vector<InodeNumber> ListChangedFiles(TimePoint time) override {
     return runner_.GetOpenFiles().ListChangedFiles(time);
   }

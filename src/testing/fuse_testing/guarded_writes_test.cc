@@ -34,12 +34,13 @@ class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
                                                        GetFileSystem(kMountedNode)))) {}
 
   // Returns the inode of a new file that has an uncommitted write.
-  fs::InodeNumber WriteOpenFile(const std::string& name, ThreadId writer_id = kOtherId) {
+  fs::InodeNumber WriteOpenFile(const std::string& name, ThreadId writer_id = kOtherId, size_t size = 1) {
     fs::FileSystem& file_system = GetFileSystem(kMountedNode);
     const fs::OpenedFile file =
         RunTask(kMountedNode, file_system.Create(fs::kRootInode, name, {S_IFREG | 0644})).value();
     EXPECT_TRUE(RunTask(kMountedNode, file_system.Flush(file.handle)));
-    EXPECT_TRUE(RunTask(kMountedNode, file_system.Write({file.handle, 0, Buffer::CopyFrom("x")})));
+    const Buffer data = Buffer::CopyFrom(std::string(size, 'x'));
+    EXPECT_TRUE(RunTask(kMountedNode, file_system.Write({file.handle, 0, data})));
     const fs::InodeNumber inode = file.entry.attributes.inode;
     FileWriters& writers = parts_.handles.GetWriters();
     writers.EndChange(inode, writers.BeginChange(inode, file.handle, writer_id),
@@ -52,10 +53,15 @@ class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
     const Request request(parts_.kernel, {}, fs::kRootInode, call, GetTime());
     parts_.names.RecordExclusiveName(request, fs::kRootInode, name, /*inode=*/2);
   }
-  void RemoveName(const std::string& name) {
+  // Returns how long the removal was delayed. The close of another file stands for its record.
+  Duration RemoveName(const std::string& name) {
+    const TimePoint start_time = GetTime();
     RunTask(kMountedNode,
-            parts_.names.CommitBeforeRemoval(
+            parts_.names.AppendBeforeRemoval(
                 {.directory = fs::kRootInode, .names = {name}, .thread_id = kRemoverId}));
+    const Duration delay = GetTime() - start_time;
+    Call(kMountedNode, &PathClient::WriteFile, "/removal", "");
+    return delay;
   }
   std::vector<fs::InodeNumber> ListUncommittedFiles() {
     return GetFileSystem(kMountedNode).ListChangedFiles(TimePoint());
@@ -111,10 +117,10 @@ TEST_F(GuardedWritesTest, RemovalCommitsFilesOfEveryProcess) {
 
 TEST_F(GuardedWritesTest, RemovalWaitsForOtherProcessWhileNodeIsCutOff) {
   CreateName("lock");
-  WriteOpenFile("other");
+  WriteOpenFile("other", kOtherId, kMiB);  // Too large to travel in a log record.
   SetIsolated(kMountedNode, true);
   GetMachine(kMountedNode).GetScope().Spawn(EndIsolationAfter(2s));
-  RemoveName("lock");
+  EXPECT_GE(RemoveName("lock"), 2s);
   EXPECT_TRUE(ListUncommittedFiles().empty());
 }
 

@@ -20,8 +20,7 @@ class FileCommit {
              DiskLimit disk_limit = DiskLimit::kExhausted);
 
   // Commits a prefix of `data`. Stages what is beyond `max_size`. The batch that empties the buffer
-  // removes the buffer mark, unless `scope` is that of a stream, whose next write would wait for
-  // it.
+  // removes the buffer mark, unless KeepsBufferMark(scope).
   Task<Result<CommittedBatch>> CommitBatch(const ByteRanges& data, uint64_t max_size,
                                            UploadScope scope);
   // Rewrites some of the windows from `offset` on that use `blocks` within the ascending `ranges`,

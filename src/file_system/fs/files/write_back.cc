@@ -244,12 +244,7 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
     session_.lost_writes.RemoveIdleBufferMark(*pinned);
   } else if (file.buffer.HasUncommittedData() || file.buffer_mark.NeedsRemoval()) {
     if (kind != FlushKind::kInternal) co_await WaitForAppendEnd(session_, file);
-    co_await session_.lost_writes.WaitUntilStored(file.inode);
-    for (;; co_await Sleep(kSpaceRetryInterval)) {
-      const Result<> result = co_await LockAndCommit(file, UploadScope::kCompleteAppends);
-      if (result) break;
-      if (!file.buffer.HasUncommittedData()) co_return result;
-    }
+    CO_TRY(co_await CommitWithRetries(file, UploadScope::kCompleteAppends));
   }
   for (bool has_checked_name = false, has_checked_moves = false;;) {
     const wal::Sequence sequence = file.last_sequence;
@@ -286,6 +281,13 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
   ReleaseDurableData();
   if (final_bucket) session_.locks.ReleaseForReaders(*final_bucket);
   co_return {};
+}
+
+Task<Result<>> WriteBack::AppendToLog(OpenFile& file) {
+  co_await WaitForRevalidation(file.inode);
+  CHECK(file.fence_state == FenceState::kCurrent);
+  co_return co_await CommitWithRetries(
+      file, file.unflushed_name ? UploadScope::kIncompleteFile : UploadScope::kCompleteAppends);
 }
 
 Task<Result<>> WriteBack::FlushAll(FlushKind kind) {
@@ -417,15 +419,21 @@ Task<Result<>> WriteBack::LockAndCommit(OpenFile& file, UploadScope scope) {
   const Result<LockedInode> locked = co_await LockInode(session_, {file.inode, lock::kModeX});
   if (locked) {
     CO_TRY(co_await Commit(*locked->cached, scope));
-    if (scope != UploadScope::kCompleteWindows) {
-      session_.lost_writes.RemoveIdleBufferMark(*locked->cached);
-    }
+    if (!KeepsBufferMark(scope)) session_.lost_writes.RemoveIdleBufferMark(*locked->cached);
     co_return {};
   }
   file.buffer_mark = {};
   if (!file.buffer.HasUncommittedData()) co_return {};
   FailFile(file, locked.error());
   co_return std::unexpected(locked.error());
+}
+
+Task<Result<>> WriteBack::CommitWithRetries(OpenFile& file, UploadScope scope) {
+  co_await session_.lost_writes.WaitUntilStored(file.inode);
+  for (;; co_await Sleep(kSpaceRetryInterval)) {
+    const Result<> result = co_await LockAndCommit(file, scope);
+    if (result || !file.buffer.HasUncommittedData()) co_return result;
+  }
 }
 
 // The log sends the record by itself, together with those of other files.

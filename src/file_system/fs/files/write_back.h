@@ -77,6 +77,8 @@ class WriteBack {
   // An internal flush only stages an incomplete append, and the others wait for it.
   Task<Result<>> Flush(OpenFile& file, CachedInode* pinned = nullptr,
                        FlushKind kind = FlushKind::kRequested);
+  // Like an internal flush, but neither requests nor awaits the log's record.
+  Task<Result<>> AppendToLog(OpenFile& file);
   // Flushes every file, and returns one of the errors, earlier drops of changes included. Until the
   // session is in use, it skips the files that wait for their revalidation.
   Task<Result<>> FlushAll(FlushKind kind);
@@ -103,6 +105,8 @@ class WriteBack {
   void ReleaseDurableData();
 
   Task<Result<>> LockAndCommit(OpenFile& file, UploadScope scope);
+  // Repeats LockAndCommit until the disks have space.
+  Task<Result<>> CommitWithRetries(OpenFile& file, UploadScope scope);
   Task<> CommitQueuedFile(std::shared_ptr<OpenFile> file, ExpiringSemaphore::Permit permit);
   Task<> RunUploader(std::shared_ptr<OpenFile> file);
   Task<> ReleaseWhenDurable(wal::Sequence sequence);

@@ -18,7 +18,13 @@ enum class UploadScope : uint8_t {
   kAll,
   kCompleteAppends,  // Leaves the end of an append that may be continued, and stages the rest.
   kCompleteWindows,  // Also leaves the window that a large stream is still filling.
+  kIncompleteFile,   // Like kCompleteAppends, for a new file that no program has flushed.
 };
+
+// Whether more writes are expected, which would have to wait for a new buffer mark.
+inline bool KeepsBufferMark(UploadScope scope) {
+  return scope == UploadScope::kCompleteWindows || scope == UploadScope::kIncompleteFile;
+}
 
 // A crash must not keep part of an append, because a peer's next append would follow that part.
 enum class WriteKind : uint8_t { kPositioned, kAppend };

@@ -29,11 +29,12 @@ std::set<fs::InodeNumber> GuardedWrites::ListChangedFiles(TimePoint time,
                             std::bind_front(&GuardedWrites::NeedsWriteBack, this));
 }
 
-Task<GuardedWrites::PendingCommits> GuardedWrites::CommitFiles(std::set<fs::InodeNumber> inodes) {
+Task<GuardedWrites::PendingCommits> GuardedWrites::CommitFiles(std::set<fs::InodeNumber> inodes, Completion completion) {
   const uint64_t number = ++request_count_;
   for (const fs::InodeNumber inode : inodes) {
     const auto [commit, is_new] = commits_.try_emplace(inode);
     commit->second.requested_number = number;
+    if (completion == Completion::kDurable) commit->second.durable_request_number = number;
     if (!is_new) continue;
     commit->second.completed_number = number - 1;
     tasks_.Spawn(RunCommits(inode));
@@ -105,7 +106,11 @@ Task<> GuardedWrites::RunCommits(fs::InodeNumber inode) {
     commit.deadline = context_.loop.ComputeDeadline(kCommitTimeout);
     commit.has_timed_out = false;
     if (NeedsWriteBack(inode)) co_await WriteBackPages(inode);
-    co_await context_.file_system.CommitFile(inode);
+    if (commit.durable_request_number > commit.completed_number) {
+      co_await context_.file_system.CommitFile(inode);
+    } else {
+      co_await context_.file_system.AppendFileToLog(inode);
+    }
     commit.completed_number = number;
     commit_ended_.NotifyAll();
   }

@@ -15,6 +15,11 @@ class GuardedWrites {
   // By inode, the number of a commit that a release has not waited for.
   using PendingCommits = std::map<fs::InodeNumber, uint64_t>;
 
+  enum class Completion : uint8_t {
+    kDurable,
+    kAppended,  // For a release that is itself a later change in the same log.
+  };
+
   GuardedWrites(HandlerContext& context, const FileWriters& writers)
       : context_(context), writers_(writers) {}
 
@@ -26,7 +31,8 @@ class GuardedWrites {
 
   // Does not wait for a commit that has stalled, because its file may be unrelated and in an
   // unavailable group.
-  Task<PendingCommits> CommitFiles(std::set<fs::InodeNumber> inodes);
+  Task<PendingCommits> CommitFiles(std::set<fs::InodeNumber> inodes,
+ Completion completion = Completion::kDurable);
   Task<> WaitForCommits(PendingCommits commits);
   // Waits until `commits` have ended, or have run for 10 s and a renewal of the lease has shown
   // that they have not stalled because this node is cut off. Returns those that have not ended.
@@ -44,6 +50,7 @@ class GuardedWrites {
   // The numbers are values of `request_count_`.
   struct Commit {
     uint64_t requested_number = 0;
+    uint64_t durable_request_number = 0;  // Of the latest request for Completion::kDurable.
     uint64_t completed_number = 0;
     uint64_t released_number = 0;
     TimePoint deadline;          // Of the waits for the present attempt.

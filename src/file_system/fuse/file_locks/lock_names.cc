@@ -63,7 +63,7 @@ void LockNames::RecordRemovedName(fs::InodeNumber directory, const std::string& 
   std::ignore = ExtractCreation(ComputeKey(directory, name));
 }
 
-Task<> LockNames::CommitBeforeRemoval(Removal removal) {
+Task<bool> LockNames::AppendBeforeRemoval(const Removal& removal) {
   TimePoint time = TimePoint::max();
   std::set<ThreadId> holder_ids;
   for (const std::string& name : removal.names) {
@@ -72,19 +72,19 @@ Task<> LockNames::CommitBeforeRemoval(Removal removal) {
       holder_ids.insert(creation.process_id);
     }
   }
-  if (holder_ids.empty()) co_return;
+  if (holder_ids.empty()) co_return false;
   std::set<fs::InodeNumber> inodes = guarded_writes_.ListChangedFiles(time);
   inodes.erase(removal.omitted_inode);
-  if (inodes.empty()) co_return;
+  if (inodes.empty()) co_return false;
 
   std::vector<std::shared_ptr<void>> kernel_locks;
   kernel_locks.reserve(removal.kernel_locked_inodes.size());
   for (const fs::InodeNumber inode : removal.kernel_locked_inodes) {
     kernel_locks.push_back(guarded_writes_.RecordKernelLock(inode));
   }
-  GuardedWrites::PendingCommits commits = co_await guarded_writes_.CommitFiles(std::move(inodes));
+  GuardedWrites::PendingCommits commits = co_await guarded_writes_.CommitFiles(std::move(inodes), GuardedWrites::Completion::kAppended);
   commits = co_await guarded_writes_.WaitForLeaseRenewal(std::move(commits));
-  if (commits.empty()) co_return;
+  if (commits.empty()) co_return true;
   // The remover can be a command such as rm(1), whose parent is the holder.
   const ThreadId remover_id = context_.processes.FindProcessId(removal.thread_id);
   if (holder_ids.insert(remover_id).second) {
@@ -97,6 +97,7 @@ Task<> LockNames::CommitBeforeRemoval(Removal removal) {
     holder_inodes.merge(guarded_writes_.ListChangedFiles(time, id));
   std::erase_if(commits, [&](const auto& commit) { return !holder_inodes.contains(commit.first); });
   co_await guarded_writes_.WaitForCommits(std::move(commits));
+  co_return true;
 }
 
 Task<> LockNames::CommitBeforeRemovalByPeer(fs::InodeNumber inode) {

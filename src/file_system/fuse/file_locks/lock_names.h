@@ -29,8 +29,9 @@ class LockNames {
                          fs::InodeNumber inode);
   void RecordRemovedName(fs::InodeNumber directory, const std::string& name);
 
-  // If this node has created one of the names so, commits every process's writes since then.
-  Task<> CommitBeforeRemoval(Removal removal);
+  // If this node has created one of the names so, appends every process's writes since then to the
+  // log. Returns whether there were any. See RemovalAdmission.
+  Task<bool> AppendBeforeRemoval(const Removal& removal);
   // Implements KernelCache::PrepareRemovalByPeer.
   Task<> CommitBeforeRemovalByPeer(fs::InodeNumber inode);
 

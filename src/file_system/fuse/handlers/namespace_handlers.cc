@@ -3,6 +3,7 @@
 #include "base/safety_rules.h"
 #include "fuse/coherence/expected_directories.h"
 #include "fuse/coherence/working_directories.h"
+#include "fuse/file_locks/removal_admission.h"
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/handlers/replies.h"
 #include "fuse/pages/mapped_stores.h"
@@ -112,7 +113,7 @@ Task<> WriteBackBeforeNaming(HandlerContext& context, NodeIdTable::NodeList node
 }
 
 // `key` may be a lock. The lists are those of FindKernelNodes for it and for a rename's target.
-Task<> CommitBeforeRemoval(HandlerContext& context, const Request& request, LockNames& lock_names,
+LockNames::Removal DescribeRemoval(const HandlerContext& context, const Request& request,
                            const EntryKey& key, const NodeIdTable::NodeList& nodes,
                            const NodeIdTable::NodeList& target_nodes = {}) {
   const CachePolicy& policy = context.policy;
@@ -130,7 +131,7 @@ Task<> CommitBeforeRemoval(HandlerContext& context, const Request& request, Lock
       (request.header.opcode != FUSE_UNLINK || record->GetAttributes().status.link_count <= 1)) {
     removal.omitted_inode = policy.nodes.ResolveNode(nodes.front());
   }
-  return lock_names.CommitBeforeRemoval(std::move(removal));
+  return removal;
 }
 
 Task<> UnlockEnvironment(HandlerContext& context, fs::HandleId handle) {
@@ -472,7 +473,8 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolde
     expected.ExpectRemoval(key, nodes.empty() ? NodeIdTable::NodeList{FuseNodeId::kNone}
                                               : SelectDirectories(context, nodes));
   }
-  co_await CommitBeforeRemoval(context, request, holders.GetNames(), key, nodes);
+  RemovalAdmission admission(context.file_system, holders.GetNames(), request.status, DescribeRemoval(context, request, key, nodes));
+  co_await admission.AppendGuardedWrites();
   std::optional<fs::HandleId> region_handle;
   if (is_unlink && SharedMemoryFiles::IsAnyRegionName(key.name)) {
     region_handle = CO_TRY(co_await LockEnvironment(context, request, key.name));
@@ -541,8 +543,8 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
       co_await AddFileOfExpiredEntry(context, source, source_nodes);
   co_await WriteBackBeforeNaming(context, named_nodes);
   if (is_exchange) co_await WriteBackBeforeNaming(context, target_nodes);
-  co_await CommitBeforeRemoval(context, request, holders.GetNames(), source, named_nodes,
-                               target_nodes);
+  RemovalAdmission admission(context.file_system, holders.GetNames(), request.status, DescribeRemoval(context, request, source, named_nodes, target_nodes));
+  co_await admission.AppendGuardedWrites();
   const Result<fs::RenameOutcome> result = co_await expected.RunChange(
       [&] { return context.file_system.Rename(rename, &request.status); });
   if (!result && GetPosixErrno(result.error()) == ENOENT && !target_nodes.empty() && may_retry) {

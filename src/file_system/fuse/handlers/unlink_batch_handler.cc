@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "fuse/file_locks/removal_admission.h"
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/unlink_batch.h"
 
@@ -49,8 +50,9 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request, LockHolders& ho
 
   RecordKernelCheck(context_, request, request.node, /*holds_inode_lock=*/false);
   co_await ReadCallerPrivileges(context_, request);
-  co_await holders.GetNames().CommitBeforeRemoval(
+  RemovalAdmission admission(context_.file_system, holders.GetNames(), request.status,
       {.directory = directory, .names = names, .thread_id = request.call->thread_id});
+  co_await admission.AppendGuardedWrites();
   // The kernel applies none of these unlinks, so it must not use their names meanwhile.
   CachePolicy& policy = context_.policy;
   std::vector<std::shared_ptr<void>> suspensions;

@@ -1,0 +1,96 @@
+// The writes that a lock name may have guarded share the log record of its removal.
+#include <fcntl.h>
+
+#include "fuse_testing/scripted_farm.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr Duration kRoundTrip = 10ms;
+
+// The mounted node holds the name "lock", and has a buffered write to the new file "guarded".
+class LockNameFarm : public ScriptedFarm {
+ public:
+  explicit LockNameFarm(uint32_t opcode) : ScriptedFarm(SystemCall::kNameChange), opcode_(opcode) {
+    Call(kMountedNode, &PathClient::WriteFile, "/first", data_);  // Reserves block numbers.
+    const std::string arguments = EncodeArguments(fuse_mknod_in{.mode = S_IFREG | 0644});
+    EXPECT_TRUE(SendRequest(FUSE_MKNOD, arguments + "lock" + '\0'));
+    handle_ = Call(kMountedNode, &PathClient::Open, "/guarded", O_WRONLY | O_CREAT | O_EXCL);
+    AppendData();
+    auto& network = GetSimulator().GetNetwork().GetOptions();
+    network.min_latency = network.max_latency = kRoundTrip / 2;
+  }
+
+  void AppendData() { Call(kMountedNode, &PathClient::Write, handle_, std::nullopt, data_); }
+  void CloseFile() { Call(kMountedNode, &PathClient::Close, handle_); }
+
+  sim::PendingCall<std::string> StartRemoval() {
+    std::string arguments = std::string("lock") + '\0';
+    if (opcode_ == FUSE_RENAME) {
+      arguments = EncodeArguments(fuse_rename_in{fs::kRootInode}) + arguments + "released" + '\0';
+    }
+    return StartTask(kMountedNode,
+                     GetKernel().SendRequest(GetThread(), opcode_, FuseNodeId::kRoot, arguments));
+  }
+
+  bool IsLockReleased() { return !TryCall(kPeer, &PathClient::GetAttributes, "/lock"); }
+  bool HasGuardedWrite() { return Call(kPeer, &PathClient::ReadFile, "/guarded") == data_; }
+  int64_t CountRecords() { return GetMetric(kMountedNode, "wal_records_total"); }
+
+ private:
+  const uint32_t opcode_;
+  const std::string data_ = sim::GenerateBytes(1, 32 * kKiB);
+  fs::HandleId handle_ = 0;
+};
+
+template <uint32_t kOpcode>
+bool IsWriteDurableAfterRepeatedRemoval() {
+  LockNameFarm farm(kOpcode);
+  const Incarnation incarnation = farm.GetMembership(kMountedNode).GetIncarnation();
+  farm.SetIsolated(kMountedNode, true);
+  const auto removal = farm.StartRemoval();
+  farm.WaitForRecovery(incarnation, kPeer);
+  EXPECT_FALSE(farm.IsLockReleased());
+  farm.SetIsolated(kMountedNode, false);
+  EXPECT_TRUE(farm.WaitForCall(removal));
+  farm.KillAndRecover(kMountedNode, kPeer);
+  EXPECT_TRUE(farm.IsLockReleased());
+  return farm.HasGuardedWrite();
+}
+
+TEST(RemovalAdmissionTest, RemovalThatAFenceRepeatsAppendsTheWritesAgain) {
+  sim::ExpectRuleIsNeeded("removal_follows_guarded_writes",
+                          IsWriteDurableAfterRepeatedRemoval<FUSE_RENAME>);
+  sim::ExpectRuleIsNeeded("removal_follows_guarded_writes",
+                          IsWriteDurableAfterRepeatedRemoval<FUSE_UNLINK>);
+}
+
+TEST(RemovalAdmissionTest, CrashNeverKeepsTheRemovalWithoutTheWrites) {
+  std::set<bool> outcomes;
+  for (Duration delay = 0ms; delay <= 3 * kRoundTrip / 2; delay += kRoundTrip / 4) {
+    LockNameFarm farm(FUSE_RENAME);
+    farm.StartRemoval();
+    farm.RunFor(delay);
+    farm.KillAndRecover(kMountedNode, kPeer);
+    const bool is_released = farm.IsLockReleased();
+    EXPECT_TRUE(!is_released || farm.HasGuardedWrite()) << "delay_ns=" << delay.count();
+    outcomes.insert(is_released);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST(RemovalAdmissionTest, OtherWriterAddsNoRecordAndNoRoundTrip) {
+  for (const uint32_t opcode : {FUSE_RENAME, FUSE_UNLINK}) {
+    LockNameFarm farm(opcode);
+    const int64_t record_count = farm.CountRecords();
+    const Duration start_time = farm.GetSimulator().GetTime();
+    EXPECT_TRUE(farm.WaitForCall(farm.StartRemoval()));
+    farm.AppendData();
+    EXPECT_LT(farm.GetSimulator().GetTime() - start_time, 2 * kRoundTrip);
+    farm.CloseFile();
+    EXPECT_EQ(farm.CountRecords() - record_count, 2);  // Of the removal, and of the close.
+  }
+}
+
+}  // namespace
+}  // namespace wutong::fuse
