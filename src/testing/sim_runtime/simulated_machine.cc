@@ -56,14 +56,14 @@ void SimulatedMachine::Resume() {
 
 void SimulatedMachine::SetClockDrift(int64_t parts_per_million) {
   local_base_time_ = GetTime();
-  true_base_time_ = events_.GetTime();
+  true_base_time_ = GetTrueTime();
   drift_ppm_ = parts_per_million;
   OnWorkAdded();
 }
 
 void SimulatedMachine::OnWorkAdded() {
   if (is_running_ || is_paused_) return;
-  Duration time = events_.GetTime() + kTurnDuration;
+  Duration time = GetTrueTime() + kTurnDuration;
   if (!HasReadyTasks() && completions_.empty()) {
     const std::optional<TimePoint> deadline = GetNextDeadline();
     if (!deadline) return;
@@ -77,11 +77,24 @@ void SimulatedMachine::OnWorkAdded() {
 void SimulatedMachine::RunTurn() {
   turn_times_.pop_back();
   if (is_paused_) return;
+  if (events_.GetTime() < cpu_idle_time_) return OnWorkAdded();
   is_running_ = true;
   for (auto& completion : std::exchange(completions_, {})) completion();
-  RunReadyTasks();
+  if (RunReadyTasks() && !std::exchange(is_last_task_charged_, false)) ChargeTask();
   is_running_ = false;
   OnWorkAdded();
+}
+
+void SimulatedMachine::OnTaskSwitch() {
+  ChargeTask();
+  is_last_task_charged_ = IsTurnOverdue();
+}
+
+void SimulatedMachine::ChargeTask() {
+  if (task_cost_ == 0ns) return;
+  cpu_time_ += task_cost_;
+  cpu_idle_time_ = GetTrueTime() + task_cost_;
+  host_.DelayFramesUntil(cpu_idle_time_);
 }
 
 void SimulatedMachine::EndProcess(bool is_power_loss) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,7 +26,7 @@ class SimulatedMachine final : public EventLoop {
   // The clock starts at a random offset, with a random drift of up to 100 ppm.
   SimulatedMachine(EventQueue& events, SimulatedNetwork& network, std::string name);
 
-  TimePoint GetTime() const override { return ConvertToLocalTime(events_.GetTime()); }
+  TimePoint GetTime() const override { return ConvertToLocalTime(GetTrueTime()); }
   Duration GetWallTime() const override;
   uint64_t GenerateRandom() override { return events_.GetRandom()(); }
   void Offload(std::move_only_function<void()> work,
@@ -62,12 +63,22 @@ class SimulatedMachine final : public EventLoop {
   void Resume();
   bool IsPaused() const { return is_paused_; }
 
+  // Each resumption of a task then takes `cost` of the machine's only CPU. Later tasks, and the
+  // frames that they send, wait for it.
+  void SetTaskCost(Duration cost) { task_cost_ = cost; }
+  // The sum of those costs.
+  Duration GetCpuTime() const { return cpu_time_; }
+
   // A positive value makes the clock fast.
   void SetClockDrift(int64_t parts_per_million);
   void SetWallClockOffset(Duration offset) { wall_clock_offset_ = offset; }
 
  private:
   void OnWorkAdded() override;
+  void OnTaskSwitch() override;
+  void ChargeTask();
+  // Ahead of the simulation's time while the tasks that have run still occupy the CPU.
+  Duration GetTrueTime() const { return std::max(events_.GetTime(), cpu_idle_time_); }
   void RunTurn();
   void QueueCompletion(uint64_t process_id, std::move_only_function<void()> completion);
   void EndProcess(bool is_power_loss);
@@ -83,6 +94,11 @@ class SimulatedMachine final : public EventLoop {
   TimePoint local_base_time_;
   int64_t drift_ppm_ = 0;
   Duration wall_clock_offset_{};
+
+  Duration task_cost_{};
+  Duration cpu_time_{};
+  Duration cpu_idle_time_{};
+  bool is_last_task_charged_ = false;  // An overdue turn ends after OnTaskSwitch.
 
   bool is_paused_ = false;
   bool is_running_ = false;

@@ -24,6 +24,8 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
     Side& sender = sides_[side];
     if (sender.error) return;
     Duration latency = network_.GenerateLatency(*sender.host, *sides_[1 - side].host);
+    latency +=
+        std::max<Duration>(0ns, sender.host->earliest_send_time_ - network_.events_.GetTime());
     const bool is_capped = sender.host->uplink_.bytes_per_second != 0 ||
                            GetHost(1 - side).downlink_.bytes_per_second != 0;
     size_t unsent_size = is_capped && frame ? frame->size() : 0;

@@ -60,6 +60,8 @@ class SimulatedHost final : public Network {
   }
   // Adds `delay` to every frame to or from this host.
   void SetExtraLatency(Duration delay) { extra_latency_ = delay; }
+  // The frames that this host sends from now on leave at `time` or later.
+  void DelayFramesUntil(Duration time) { earliest_send_time_ = time; }
   // Each frame to this host is lost with `probability`, and then arrives with its retransmission.
   void SetLossProbability(double probability) { loss_probability_ = probability; }
   // Caps what this host sends and receives; 0 means no cap. Connections share a cap equally.
@@ -89,6 +91,7 @@ class SimulatedHost final : public Network {
   ConnectFilter incoming_filter_ = ConnectFilter::kAccept;
   ConnectFilter outgoing_filter_ = ConnectFilter::kAccept;
   Duration extra_latency_{};
+  Duration earliest_send_time_{};
   double loss_probability_ = 0;
   BandwidthLimit uplink_;
   BandwidthLimit downlink_;

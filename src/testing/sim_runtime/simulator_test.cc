@@ -80,6 +80,22 @@ struct LinkFixture {
   std::string received;
 };
 
+TEST(SimulatedMachineTest, TaskCostDelaysLaterTasksAndTheirFrames) {
+  LinkFixture fixture(1);
+  fixture.client.SetTaskCost(500us);
+  const auto send_after_timer = [&]() -> Task<> {
+    co_await Sleep(2ms);
+    fixture.SendNumbers();
+  };
+  for (int index = 0; index < 103; ++index) fixture.client.GetScope().Spawn(SleepFor(1ms));
+  fixture.client.GetScope().Spawn(send_after_timer());
+  fixture.simulator.RunFor(1ms + 103 * 500us);
+  EXPECT_EQ(fixture.received, "");
+  fixture.simulator.RunFor(1ms);
+  EXPECT_EQ(fixture.received, "123");
+  EXPECT_EQ(fixture.client.GetCpuTime(), 104 * 500us);
+}
+
 // Returns what the server has received 1 s after `scenario`, over many seeds.
 std::set<std::string> CollectOutcomes(const std::function<void(LinkFixture&)>& scenario) {
   std::set<std::string> outcomes;
