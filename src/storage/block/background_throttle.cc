@@ -179,6 +179,8 @@ void BackgroundThrottle::ChargeRequest(TimePoint start_time, size_t byte_count,
   overdue_time_ = std::min(overdue_time_, now + kMaxRequestDelay);
   rate_limiter_.RecordBackgroundRequest(byte_count, start_time, now);
   AdjustRequestSize(disk_time, byte_count);
+  if (queued_bytes == 0) sizer_.RecordRequest(byte_count, disk_time, now);
+  rate_limiter_.SetFixedLatency(sizer_.GetLatency());
 }
 
 // The shortest of several durations is the one that includes no queueing.

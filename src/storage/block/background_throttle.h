@@ -6,6 +6,7 @@
 
 #include "base/block.h"
 #include "block/rate_limiter.h"
+#include "block/transfer_time_sizer.h"
 #include "runtime/sync.h"
 #include "store/block_store.h"
 
@@ -78,7 +79,8 @@ class BackgroundThrottle final : public store::WritePacer {
 
   // The size that a background request should have: a multiple of kChecksumChunkSize.
   size_t GetRequestBytes() const override {
-    return IsThrottling() ? std::max(request_bytes_, GetMinRequestBytes()) : kMaxBlockSize;
+    if (!IsThrottling()) return kMaxBlockSize;
+    return std::max({request_bytes_, sizer_.GetRequestBytes(), GetMinRequestBytes()});
   }
   // The size with which consecutive requests get the minimum share beside the foreground queue.
   // It is 0 if that queue is short.
@@ -133,6 +135,7 @@ class BackgroundThrottle final : public store::WritePacer {
   Duration shortest_duration_ = Duration::max();
   int full_size_request_count_ = 0;
   size_t request_bytes_;
+  TransferTimeSizer sizer_;
   int64_t share_percent_;
   int64_t& share_metric_;  // Shared by the disks of a node.
   RateLimiter rate_limiter_;

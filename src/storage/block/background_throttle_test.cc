@@ -68,7 +68,8 @@ Duration ComputeP99(std::vector<Duration> latencies) {
 }
 
 Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_period = {},
-                            bool is_repair = false) {
+                            bool is_repair = false,
+                            std::optional<sim_runtime::SimulatedDiskOptions> disk_options = {}) {
   std::vector<Duration> latencies;
   BlockScenario cluster(3);
   cluster.server_options.is_background_throttled = is_throttled;
@@ -90,6 +91,7 @@ Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_per
   for (const size_t index : {size_t{0}, target}) {
     cluster.GetMachine(index).GetDisk().GetOptions().bytes_per_second = kDiskBytesPerSecond;
     cluster.GetMachine(index).GetDisk().GetOptions().quota_period = quota_period;
+    if (disk_options) cluster.GetMachine(index).GetDisk().GetOptions() = *disk_options;
   }
 
   sim_runtime::Simulator& simulator = cluster.GetSimulator();
@@ -307,6 +309,28 @@ TEST(BackgroundThrottleTest, BoundsLatencyOfInfrequentReads) {
       true, 100ms);
   EXPECT_LE(quota.GetLatencyRatio(), 1.25);
   EXPECT_GE(quota.resync_bytes_per_second, 0.2 * kDiskBytesPerSecond);
+}
+
+// Consecutive requests of 32 KiB transfer 15 MiB/s on these disks.
+TEST(BackgroundThrottleTest, GrowsRequestsOnDisksWithHighLatency) {
+  const sim_runtime::SimulatedDiskOptions disk{2ms, 2200us, 1000 * kMiB};
+  const double idle_rate = MeasureBackfill({}, true, {}, false, disk).resync_bytes_per_second;
+  for (const bool is_on_target : {false, true}) {
+    const Measurement resync = MeasureBackfill(
+        {.chunk_count = 4, .is_on_target = is_on_target, .reader_count = 1, .read_interval = 100ms},
+        true, {}, /*is_repair=*/false, disk);
+    EXPECT_LE(resync.GetLatencyRatio(), 1.25);
+    EXPECT_GE(resync.resync_bytes_per_second, 0.2 * idle_rate);
+  }
+}
+
+TEST(BackgroundThrottleTest, StaysWithinBandwidthQuotaOfDisksWithHighLatency) {
+  const sim_runtime::SimulatedDiskOptions disk{2ms, 2200us, kDiskBytesPerSecond, 100ms};
+  for (const ReadLoad load : {ReadLoad{4, 0.3}, ReadLoad{4, 0.3, true}}) {
+    const Measurement resync = MeasureBackfill(load, true, {}, /*is_repair=*/false, disk);
+    EXPECT_LE(resync.GetLatencyRatio(), 1.25);
+    EXPECT_GE(resync.resync_bytes_per_second, 0.2 * kDiskBytesPerSecond);
+  }
 }
 
 }  // namespace

@@ -46,10 +46,10 @@ int64_t ComputeRate(int64_t byte_count, Duration duration) {
 }
 
 // Returns whether a request has stalled, and updates the `typical_duration` of its kind.
-bool DetectStall(Duration duration, Duration& typical_duration) {
+bool DetectStall(Duration duration, Duration fixed_latency, Duration& typical_duration) {
   if (typical_duration == 0ns) typical_duration = std::min(duration, kMinStallDuration);
   const bool has_stalled =
-      duration > std::max(kMinStallDuration, kMinStallFactor * typical_duration);
+      duration > std::max(kMinStallDuration, kMinStallFactor * (typical_duration - fixed_latency));
   typical_duration += (std::min(duration, 2 * typical_duration + 1us) - typical_duration) / 16;
   return has_stalled;
 }
@@ -68,7 +68,8 @@ void RateLimiter::CancelDelayWithoutQuota(TimePoint now) {
 
 void RateLimiter::RecordForegroundRequest(size_t byte_count, TimePoint start_time, TimePoint now) {
   // Background requests wait while foreground ones stall, so they may not notice.
-  if (byte_count > 0 && DetectStall(now - start_time, typical_foreground_duration_) &&
+  if (byte_count > 0 &&
+      DetectStall(now - start_time, fixed_latency_, typical_foreground_duration_) &&
       start_time < last_background_time_ + kGrowthInterval) {
     RecordStall(now);
   }
@@ -77,7 +78,7 @@ void RateLimiter::RecordForegroundRequest(size_t byte_count, TimePoint start_tim
 }
 
 void RateLimiter::RecordBackgroundRequest(size_t byte_count, TimePoint start_time, TimePoint now) {
-  if (DetectStall(now - start_time, typical_background_duration_)) RecordStall(now);
+  if (DetectStall(now - start_time, fixed_latency_, typical_background_duration_)) RecordStall(now);
   RecordBytes(byte_count, now);
   last_background_time_ = now;
   const int64_t minimum_rate = now < minimum_limit_end_time_

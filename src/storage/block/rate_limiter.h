@@ -27,6 +27,9 @@ class RateLimiter {
   // Busy cores cause stalls too. From now on, the rate falls below `bytes_per_second` only if they
   // recur with the period of a quota.
   void SetMinimumRate(int64_t bytes_per_second) { min_bytes_per_second_ = bytes_per_second; }
+  // The part of each request's duration that depends on neither its size nor the load. It does not
+  // raise the threshold of a stall.
+  void SetFixedLatency(Duration latency) { fixed_latency_ = latency; }
 
  private:
   static constexpr Duration kBucketDuration = 2ms;
@@ -42,6 +45,7 @@ class RateLimiter {
   TimePoint next_start_time_;
   Duration credit_{};  // The delay that the last request could make up for.
   TimePoint last_background_time_;
+  Duration fixed_latency_{};
   Duration typical_background_duration_{};
   Duration typical_foreground_duration_{};
 
