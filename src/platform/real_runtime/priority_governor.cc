@@ -22,10 +22,15 @@ constexpr int kGovernorPriority = 2;
 constexpr Duration kPromotionDelay = 1ms;
 constexpr size_t kMaxCpuLineSize = 256;
 
-void SetRealTime(pid_t thread_id, bool is_real_time) {
+// Returns whether the kernel has accepted the change.
+bool SetRealTime(pid_t thread_id, bool is_real_time) {
   const sched_param parameters{is_real_time ? kLoopPriority : 0};
-  sched_setscheduler(thread_id, is_real_time ? SCHED_RR | SCHED_RESET_ON_FORK : SCHED_OTHER,
-                     &parameters);
+  const auto set_policy = [&](int policy) {
+    return sched_setscheduler(thread_id, policy, &parameters) == 0;
+  };
+  if (is_real_time) return set_policy(SCHED_RR | SCHED_RESET_ON_FORK);
+  // The flag resets the nice value of new threads too, but clearing it needs CAP_SYS_NICE.
+  return set_policy(SCHED_OTHER) || set_policy(SCHED_OTHER | SCHED_RESET_ON_FORK);
 }
 
 // Parses the first numbers of `text`, which spaces separate.
@@ -107,8 +112,8 @@ void PriorityGovernor::Run(const std::stop_token& stop) {
     policy.RecordThreadTimes(std::chrono::steady_clock::now(), ReadThreadTimes(IsRealTime()));
     if (policy.NeedsCpuTicks()) policy.RecordCpuTicks(ReadCpuTicks());
     if (policy.IsRealTime() == IsRealTime()) continue;
-    is_real_time_ = policy.IsRealTime();
-    SetRealTime(thread_id_, IsRealTime());
+    // A refused change is repeated after the next interval.
+    if (SetRealTime(thread_id_, policy.IsRealTime())) is_real_time_ = policy.IsRealTime();
     if (!IsRealTime()) continue;
     std::this_thread::sleep_for(kPromotionDelay);
     policy.RecordPromotion(ReadThreadTimes(/*includes_run_queue=*/true).run_queue_time);

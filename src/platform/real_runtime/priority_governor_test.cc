@@ -1,6 +1,8 @@
 #include "real_runtime/priority_governor.h"
 
 #include <gtest/gtest.h>
+#include <linux/capability.h>
+#include <sys/syscall.h>
 
 #include "real_runtime/direct_disk.h"
 
@@ -37,6 +39,19 @@ TEST(PriorityGovernorTest, DemotesSpinningThread) {
       ASSERT_TRUE(SpinUntil([policy] { return GetPolicy() == policy; })) << "policy=" << policy;
     }
   });
+}
+
+// As for a node that has the priority through RLIMIT_RTPRIO.
+TEST(PriorityGovernorTest, DemotesThreadWithoutCapabilities) {
+  std::jthread([] {
+    FollowLoopPriority(/*is_real_time=*/true);
+    if (GetPolicy() != SCHED_RR) GTEST_SKIP() << "real-time priority is refused";
+    __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+    ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+    FollowLoopPriority(/*is_real_time=*/false);
+    EXPECT_EQ(GetPolicy(), SCHED_OTHER);
+  }).join();
 }
 
 TEST(PriorityGovernorTest, OffloadedWorkHasNormalPriority) {
