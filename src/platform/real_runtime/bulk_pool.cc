@@ -9,7 +9,7 @@ namespace wutong::real_runtime {
 
 size_t ChooseBulkThreadCount() {
   constexpr int kMaxThreadCount = 8;
-  return std::clamp(CountAllowedCpus() / 2, 1, kMaxThreadCount);
+  return std::min(CountAllowedCpus() / 2, kMaxThreadCount);
 }
 
 BulkPool::BulkPool(RealEventLoop& loop, size_t thread_count)

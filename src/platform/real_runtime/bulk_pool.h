@@ -9,7 +9,8 @@ class thread_pool;
 
 namespace wutong::real_runtime {
 
-// Half of the CPUs on which this process may run, from 1 to 8.
+// Half of the CPUs on which this process may run, up to 8. With one CPU it is 0, because
+// another thread would only add context switches.
 size_t ChooseBulkThreadCount();
 
 // Runs bulk work on a fixed number of threads, which start with the first work. The queue needs no
@@ -20,7 +21,7 @@ class BulkPool final : public BulkExecutor {
   BulkPool(RealEventLoop& loop, size_t thread_count);
   ~BulkPool() override;
 
-  bool HasIdleCpus() const override { return !real_loop_.IsRealTime(); }
+  bool HasIdleCpus() const override { return thread_count_ > 0 && !real_loop_.IsRealTime(); }
   void Offload(std::move_only_function<void()> work,
                std::move_only_function<void()> completion) override;
 

@@ -38,6 +38,18 @@ class BulkPoolTest : public ::testing::Test {
   std::unique_ptr<Connection> receiver_;
 };
 
+TEST(BulkThreadCountTest, LoopWithOneCpuRunsWorkItself) {
+  std::jthread([] {
+    cpu_set_t cpus{};
+    CPU_SET(sched_getcpu(), &cpus);
+    ASSERT_EQ(sched_setaffinity(0, sizeof(cpus), &cpus), 0);
+    RealEventLoop loop;
+    const BulkPool pool(loop, ChooseBulkThreadCount());
+    const auto get_thread = [] { return std::this_thread::get_id(); };
+    EXPECT_EQ(loop.RunTask(RunBulkWork(kMinBulkBytes, get_thread)), get_thread());
+  }).join();
+}
+
 TEST_F(BulkPoolTest, OffloadsOnlyLargeWork) {
   const auto get_thread = [] { return std::this_thread::get_id(); };
   EXPECT_EQ(loop_.RunTask(RunBulkWork(kMinBulkBytes - 1, get_thread)), get_thread());
