@@ -5,7 +5,7 @@ set(packaging ${PROJECT_SOURCE_DIR}/packaging)
 install(TARGETS wutong)
 install(PROGRAMS ${packaging}/mount.wutong ${packaging}/wutong-exclude-from-updatedb TYPE SBIN)
 install(FILES ${packaging}/wutong.service ${packaging}/wutong-mount-point.service
-  ${packaging}/wutong-sleep.service DESTINATION lib/systemd/system)
+  ${packaging}/wutong-sleep.service ${packaging}/wutong.slice DESTINATION lib/systemd/system)
 install(PROGRAMS ${packaging}/wutong-generator DESTINATION lib/systemd/system-generators)
 install(FILES ${packaging}/completion.bash RENAME wutong
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)

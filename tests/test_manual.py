@@ -142,6 +142,10 @@ def test_installed_files_work(farm):
     assert machine.run_script("systemd-analyze verify --man=no wutong{,-mount-point}.service") == ""
     assert "\nStartLimitIntervalSec=0\n" in machine.run_script(
         "cat /usr/lib/systemd/system/wutong.service")
+    # A weight counts only among siblings, and the renders' slices are children of the root.
+    assert "\nSlice=wutong.slice\n" in machine.run_script(
+        "cat /usr/lib/systemd/system/wutong.service")
+    assert "\nCPUWeight=1000\n" in machine.run_script("cat /usr/lib/systemd/system/wutong.slice")
     assert machine.run_script("logrotate --state /dev/null /etc/logrotate.d/wutong") == ""
     manual = machine.run_script(
         "dpkg-deb --extract wutong_*.deb files\n"  # A minimal system installs no man pages.

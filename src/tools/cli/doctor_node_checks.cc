@@ -83,7 +83,8 @@ void CheckCluster(const monitor::Json& status, std::vector<DoctorCheck>& checks)
   if (node.contains("priority_warning")) {
     checks.emplace_back(
         "priority", kWarning, node.at("priority_warning"),
-        "give the node CAP_SYS_NICE, and its cgroup a cpu.rt_runtime_us if it has that file");
+        "give the node CAP_SYS_NICE; if the kernel has CONFIG_RT_GROUP_SCHED, give its cgroup a "
+        "cpu.rt_runtime_us under cgroup v1, or remove CPUWeight from its unit and slice under v2");
   }
   for (const monitor::Json& warning : status.at("warnings")) {
     checks.push_back({warning.at("code"), warning.at("severity") == "critical" ? kFailed : kWarning,

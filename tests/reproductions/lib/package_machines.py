@@ -89,6 +89,7 @@ def build_package(output_directory, program_path, packaging_directory, version):
     for pattern, directory in (
         ("debian/*", "DEBIAN"),
         ("*.service", "usr/lib/systemd/system"),
+        ("*.slice", "usr/lib/systemd/system"),
         ("mount.wutong", "usr/sbin"),
         ("wutong-exclude*", "usr/sbin"),
         ("*-generator", "usr/lib/systemd/system-generators"),
