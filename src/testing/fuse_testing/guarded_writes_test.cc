@@ -34,7 +34,8 @@ class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
                                                        GetFileSystem(kMountedNode)))) {}
 
   // Returns the inode of a new file that has an uncommitted write.
-  fs::InodeNumber WriteOpenFile(const std::string& name, ThreadId writer_id = kOtherId, size_t size = 1) {
+  fs::InodeNumber WriteOpenFile(const std::string& name, ThreadId writer_id = kOtherId,
+                                size_t size = 1) {
     fs::FileSystem& file_system = GetFileSystem(kMountedNode);
     const fs::OpenedFile file =
         RunTask(kMountedNode, file_system.Create(fs::kRootInode, name, {S_IFREG | 0644})).value();

@@ -128,8 +128,7 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
   inode.status.modify_time = modify_time_;
   inode.status.change_time = std::max(inode.status.change_time, write_time_);
   session_.write_marks.MarkFile(change, file_);
-  if (!KeepsBufferMark(scope) && end >= data.GetEnd() &&
-      file_.buffer.GetDirty().IsEmpty()) {
+  if (!KeepsBufferMark(scope) && end >= data.GetEnd() && file_.buffer.GetDirty().IsEmpty()) {
     session_.lost_writes.RemoveBufferMark(inode, file_);
   }
   co_return CommittedBatch{

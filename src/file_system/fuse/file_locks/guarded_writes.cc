@@ -29,7 +29,8 @@ std::set<fs::InodeNumber> GuardedWrites::ListChangedFiles(TimePoint time,
                             std::bind_front(&GuardedWrites::NeedsWriteBack, this));
 }
 
-Task<GuardedWrites::PendingCommits> GuardedWrites::CommitFiles(std::set<fs::InodeNumber> inodes, Completion completion) {
+Task<GuardedWrites::PendingCommits> GuardedWrites::CommitFiles(std::set<fs::InodeNumber> inodes,
+                                                               Completion completion) {
   const uint64_t number = ++request_count_;
   for (const fs::InodeNumber inode : inodes) {
     const auto [commit, is_new] = commits_.try_emplace(inode);

@@ -32,7 +32,7 @@ class GuardedWrites {
   // Does not wait for a commit that has stalled, because its file may be unrelated and in an
   // unavailable group.
   Task<PendingCommits> CommitFiles(std::set<fs::InodeNumber> inodes,
- Completion completion = Completion::kDurable);
+                                   Completion completion = Completion::kDurable);
   Task<> WaitForCommits(PendingCommits commits);
   // Waits until `commits` have ended, or have run for 10 s and a renewal of the lease has shown
   // that they have not stalled because this node is cut off. Returns those that have not ended.

@@ -82,7 +82,8 @@ Task<bool> LockNames::AppendBeforeRemoval(const Removal& removal) {
   for (const fs::InodeNumber inode : removal.kernel_locked_inodes) {
     kernel_locks.push_back(guarded_writes_.RecordKernelLock(inode));
   }
-  GuardedWrites::PendingCommits commits = co_await guarded_writes_.CommitFiles(std::move(inodes), GuardedWrites::Completion::kAppended);
+  GuardedWrites::PendingCommits commits =
+      co_await guarded_writes_.CommitFiles(std::move(inodes), GuardedWrites::Completion::kAppended);
   commits = co_await guarded_writes_.WaitForLeaseRenewal(std::move(commits));
   if (commits.empty()) co_return true;
   // The remover can be a command such as rm(1), whose parent is the holder.

@@ -30,7 +30,8 @@ class RemovalAdmission final : public fs::CallAdmission {
   fs::CallStatus& call_;
   fs::CallAdmission& caller_admission_;
   const LockNames::Removal removal_;
-  std::optional<Incarnation> incarnation_;  // At the start of the appends. Unset if there were none.
+  std::optional<Incarnation>
+      incarnation_;  // At the start of the appends. Unset if there were none.
 };
 
 }  // namespace wutong::fuse

@@ -114,8 +114,8 @@ Task<> WriteBackBeforeNaming(HandlerContext& context, NodeIdTable::NodeList node
 
 // `key` may be a lock. The lists are those of FindKernelNodes for it and for a rename's target.
 LockNames::Removal DescribeRemoval(const HandlerContext& context, const Request& request,
-                           const EntryKey& key, const NodeIdTable::NodeList& nodes,
-                           const NodeIdTable::NodeList& target_nodes = {}) {
+                                   const EntryKey& key, const NodeIdTable::NodeList& nodes,
+                                   const NodeIdTable::NodeList& target_nodes = {}) {
   const CachePolicy& policy = context.policy;
   LockNames::Removal removal{.directory = policy.nodes.ResolveNode(key.parent),
                              .names = {key.name},
@@ -473,7 +473,8 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolde
     expected.ExpectRemoval(key, nodes.empty() ? NodeIdTable::NodeList{FuseNodeId::kNone}
                                               : SelectDirectories(context, nodes));
   }
-  RemovalAdmission admission(context.file_system, holders.GetNames(), request.status, DescribeRemoval(context, request, key, nodes));
+  RemovalAdmission admission(context.file_system, holders.GetNames(), request.status,
+                             DescribeRemoval(context, request, key, nodes));
   co_await admission.AppendGuardedWrites();
   std::optional<fs::HandleId> region_handle;
   if (is_unlink && SharedMemoryFiles::IsAnyRegionName(key.name)) {
@@ -543,7 +544,8 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
       co_await AddFileOfExpiredEntry(context, source, source_nodes);
   co_await WriteBackBeforeNaming(context, named_nodes);
   if (is_exchange) co_await WriteBackBeforeNaming(context, target_nodes);
-  RemovalAdmission admission(context.file_system, holders.GetNames(), request.status, DescribeRemoval(context, request, source, named_nodes, target_nodes));
+  RemovalAdmission admission(context.file_system, holders.GetNames(), request.status,
+                             DescribeRemoval(context, request, source, named_nodes, target_nodes));
   co_await admission.AppendGuardedWrites();
   const Result<fs::RenameOutcome> result = co_await expected.RunChange(
       [&] { return context.file_system.Rename(rename, &request.status); });
