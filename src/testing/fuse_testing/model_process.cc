@@ -311,7 +311,7 @@ Task<Result<ModelProcess::Descriptor>> ModelProcess::CreateFile(std::string path
       SystemCall::kOpen, [&](bool revalidates) -> Task<Result<Descriptor>> {
         const Location location = CO_TRY(co_await WalkToParent(path, revalidates));
         ModelInode& parent = *location.parent;
-        const Semaphore::Permit lock = co_await parent.lock.Acquire(kExclusive);
+        std::optional<Semaphore::Permit> lock = co_await parent.lock.Acquire(kExclusive);
         CO_TRY(co_await CheckPermission(parent, W_OK | X_OK));
         if (CO_TRY(co_await FindEntry(location, revalidates, /*has_lock=*/true))->inode) {
           co_return MakePosixError(EEXIST);
@@ -322,6 +322,12 @@ Task<Result<ModelProcess::Descriptor>> ModelProcess::CreateFile(std::string path
         const EntryPointer entry = CO_TRY(co_await AddEntry(location, reply, /*version=*/0));
         parent.has_invalid_size = true;
         const auto opened = DecodeReply<fuse_open_out>(reply.substr(sizeof(fuse_entry_out)));
+        lock.reset();
+        if (const Result<> checked = co_await CheckPermission(*entry->inode, 0); !checked) {
+          kernel_.QueueRequest(FUSE_RELEASE, entry->inode->node,
+                               EncodeArguments(fuse_release_in{opened.fh}), "");
+          co_return std::unexpected(checked.error());
+        }
         co_return Descriptor{entry->inode, opened.fh, O_WRONLY};
       });
 }

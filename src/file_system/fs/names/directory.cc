@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "cluster/member/footprint_tracker.h"
 #include "fs/change.h"
 #include "fs/names/listing.h"
 #include "runtime/combinators.h"
@@ -105,6 +106,10 @@ wal::Sequence GetEntrySequence(const Session& session, const CachedInode& direct
 
 Task<Result<lock::LockPin>> LockBucket(Session& session, CachedInode& directory, BlockNumber number,
                                        lock::LockRights fallback) {
+  // One declaration then covers the whole change, and shares the round trip of this request.
+  cluster::FootprintTracker& footprint = session.membership.GetFootprint();
+  footprint.AddRangesTogether(directory.inode.stripes, directory.inode.GetStripeSize(), number);
+  footprint.AddRange({directory.inode.time_range + session.membership.GetNodeId(), 1});
   BucketRequest request{.number = number, .is_outdated = session.log.HasPendingBlocks({number, 1})};
   directory.bucket_requests.push_back(request);
   co_return co_await session.locks.Acquire(

@@ -23,6 +23,21 @@ bool NeedsInodeWrite(const Inode& directory) {
   return !directory.IsStriped() || directory.has_explicit_time;
 }
 
+// The pin of IS ends with the bucket's grant, so it delays no request for the directory for longer.
+Task<> PrefetchBucketLock(Session& session, LockedInode directory, BlockNumber number) {
+  std::ignore = co_await LockBucket(session, *directory.cached, number);  // Acquire reports errors.
+}
+
+// Lets the request for a name's bucket share the round trip of the node's first request for IX.
+void RequestBucketWithIntentLock(Session& session, const NameRequest& request) {
+  // Under S, no peer is changing the directory, so this node will probably get X.
+  if ((session.locks.GetRights(request.parent) & lock::kModeX) != lock::kModeIS) return;
+  std::optional<LockedInode> directory = TryLockInode(session, {request.parent, lock::kModeIS});
+  if (!directory || NeedsInodeWrite(directory->GetInode())) return;
+  const BlockNumber number = GetBucketNumber(directory->GetInode(), request.name);
+  session.membership.GetScope().Spawn(PrefetchBucketLock(session, *std::move(directory), number));
+}
+
 }  // namespace
 
 NameLocks::NameLocks(Session& session, std::initializer_list<NameRequest> requests,
@@ -105,7 +120,13 @@ std::optional<BlockNumber> NameLocks::FindBlockWithoutSpace() const {
 
 Task<Result<>> NameLocks::LockInodes(InodeMap<lock::LockRights> exclusive_rights) {
   if (extra_inode_ != 0) exclusive_rights[extra_inode_] |= lock::kModeX;
-  for (const Slot& slot : slots_) exclusive_rights.try_emplace(slot.request.parent, 0);
+  for (const Slot& slot : slots_) {
+    exclusive_rights.try_emplace(slot.request.parent, 0);
+    if (session_.options.uses_name_locks && slots_.size() == 1 && slot.request.may_insert &&
+        !expects_competitors_) {
+      RequestBucketWithIntentLock(session_, slot.request);
+    }
+  }
   for (const auto& [inode, rights] : exclusive_rights) {
     LockedInode locked =
         CO_TRY(rights == 0 ? co_await LockParent(inode)

@@ -1,0 +1,98 @@
+// Bounds the serial round trips of creates in shared directories of a large cluster.
+#include <fcntl.h>
+
+#include "fuse_testing/model_process.h"
+#include "fuse_testing/scripted_farm.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr size_t kNodeCount = 48;
+constexpr size_t kFirstWriter = 8;  // The controllers come first.
+constexpr size_t kWriterCount = 16;
+constexpr Duration kRoundTrip = 10ms;
+
+class CreateCostTest : public testing::Test, public sim::FaultTestFarm {
+ protected:
+  using Program = std::function<Task<Result<>>(ModelProcess&, size_t index)>;
+
+  CreateCostTest()
+      : FaultTestFarm({.node_count = kNodeCount,
+                       .disk_size = 128 * kMiB,
+                       .node = {.connects_in_advance = true}}) {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      auto& mount = GetMachine(index).Adopt(std::make_unique<ScriptedMount>(
+          GetMachine(index), GetFileSystem(index), KernelFeatures{true, true}));
+      kernels_.push_back(&mount.GetKernel());
+      mount.GetKernel().DisableDelaysAndEvictions();
+    }
+    for (const char* path : {"/warm", "/shared", "/new"}) Call(0, &PathClient::MakeDirectory, path);
+    ShareDirectory("/warm", 0, 1);
+    RunFor(10s);  // Opens the connections.
+    RunOnWriters(1, [&](ModelProcess& process, size_t) { return PublishFile(process, "warm"); });
+    RunFor(30s);  // The footprints become bounded.
+    auto& network = GetSimulator().GetNetwork().GetOptions();
+    network.min_latency = network.max_latency = kRoundTrip / 2;
+    RunOnWriters(1, [&](ModelProcess& process, size_t) { return PublishFile(process, "warm"); });
+    create_round_trips_.clear();
+  }
+
+  void RunOnWriters(size_t thread_count, const Program& program) {
+    const auto run_process = [&](size_t index) -> Task<Result<>> {
+      ModelProcess process(*kernels_[index], /*uid=*/0);
+      co_return co_await program(process, index - kFirstWriter);
+    };
+    std::vector<sim::PendingCall<void>> calls;
+    for (size_t count = 0; count < kWriterCount * thread_count; ++count) {
+      const size_t index = kFirstWriter + (count % kWriterCount);
+      calls.push_back(StartTask(index, run_process(index)));
+    }
+    for (const auto& call : calls) EXPECT_EQ(GetErrno(WaitForCall(call)), 0);
+  }
+
+  double CountRoundTripsSince(Duration start_time) {
+    return std::chrono::duration<double>(GetSimulator().GetTime() - start_time) / kRoundTrip;
+  }
+
+  Task<Result<>> PublishFile(ModelProcess& process, std::string directory,
+                             uint32_t flags = O_EXCL) {
+    const Duration start_time = GetSimulator().GetTime();
+    const auto file =
+        CO_TRY(co_await process.CreateFile(fmt::format("{}/{}", directory, ++file_count_), flags));
+    create_round_trips_.push_back(CountRoundTripsSince(start_time));
+    CO_TRY(co_await process.AppendBytes(file, "frame"));
+    co_await process.CloseFile(file);
+    co_return {};
+  }
+
+  double GetMedianCreateRoundTrips() {
+    std::ranges::sort(create_round_trips_);
+    const double median = create_round_trips_.at(create_round_trips_.size() / 2);
+    fmt::print("Round trips of a create: median {:.1f}, maximum {:.1f}\n", median,
+               create_round_trips_.back());
+    return median;
+  }
+
+  std::vector<ModelKernel*> kernels_;
+  std::vector<double> create_round_trips_;
+  int64_t file_count_ = 0;
+};
+
+TEST_F(CreateCostTest, FirstCreateInSharedDirectory) {
+  ShareDirectory("/shared", 0, 1);
+  const int64_t declaration_count = SumMetric("footprint_declarations_total");
+  RunOnWriters(1, [&](ModelProcess& process, size_t index) -> Task<Result<>> {
+    co_await Sleep(static_cast<int64_t>(index) * 5 * kRoundTrip);
+    co_return co_await PublishFile(process, "shared");
+  });
+  EXPECT_LE(GetMedianCreateRoundTrips(), 5.5);
+  EXPECT_LE(SumMetric("footprint_declarations_total") - declaration_count, 2 * kWriterCount);
+}
+
+TEST_F(CreateCostTest, FirstCreateInNewDirectory) {
+  RunOnWriters(1, [&](ModelProcess& process, size_t) { return PublishFile(process, "new"); });
+  EXPECT_LE(GetMedianCreateRoundTrips(), 12.5);
+}
+
+}  // namespace
+}  // namespace wutong::fuse
