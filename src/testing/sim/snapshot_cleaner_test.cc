@@ -64,6 +64,18 @@ TEST(SnapshotCleanerTest, KeepsTimesOfDirectoryWithIdleWriters) {
   EXPECT_TRUE(GetTimes(farm, 0, "/shot").first <= later_time);
 }
 
+TEST(SnapshotCleanerTest, CleansDirectoryThatItsMasterHoldsExclusively) {
+  SnapshotFarm farm;
+  farm.Call(1, &PathClient::MakeDirectory, "/shot");
+  farm.MakeFiles("/shot", 0, 100);
+  const fs::InodeNumber directory = farm.Call(1, &PathClient::GetAttributes, "/shot").inode;
+  ASSERT_EQ(farm.ListReplicaIndexes(GetGroupId(directory)).front(), 1U);
+  const fs::SnapshotId id = farm.Create();
+  for (int i = 0; i < 50; ++i) farm.Call(1, &PathClient::Unlink, fmt::format("/shot/{}", i));
+  farm.Delete(id);
+  EXPECT_TRUE(ListBlocksWithHistory(farm).empty());
+}
+
 Task<Result<>> StoreIntoEachWindow(fs::FileSystem& file_system, std::string path, uint64_t size) {
   const PathClient client(file_system);
   const fs::HandleId handle = CO_TRY(co_await client.Open(path, O_RDWR));

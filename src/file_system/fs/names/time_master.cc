@@ -317,6 +317,10 @@ rpc::ResponseTask<QueryTimeRequest> HandleQuery(Session& session, rpc::CallHeade
 
 rpc::ResponseTask<SettleTimeRequest> HandleSettle(Session& session, rpc::CallHeader header,
                                                   SettleTimeRequest request) {
+  // X has ended all estimates. The sender requests no lock, so an error would repeat forever.
+  if ((session.locks.GetRights(request.directory) & lock::kWrite) != 0) {
+    co_return SettleTimeRequest::Response{.is_settled = true};
+  }
   // After an upgrade, the sender can have logged an estimate without IX.
   if (const auto cached = session.inodes.Find(request.directory); cached && cached->time.master) {
     cached->time.master->DiscardCachedTime();
