@@ -1,5 +1,6 @@
-"""`wutong node stop` takes no last replica offline while other nodes keep running."""
+"""`wutong node stop` and `restart` keep every group and the majority while other nodes run."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
@@ -47,7 +48,9 @@ def test_concurrent_stops_leave_every_group_available(create_cluster):
 
 def test_stop_without_target_disk_is_refused_unless_forced(create_cluster):
     cluster, files = start_storage_nodes(create_cluster, 2)
-    assert try_stop(cluster, 3).returncode == 0
+    refusal = try_stop(cluster, 3)
+    assert refusal.returncode == 1 and "disks in 2 failure domains" in refusal.stderr
+    assert try_stop(cluster, 3, "--force").returncode == 0
     refusal = try_stop(cluster, 4)
     assert refusal.returncode == 1 and "--force" in refusal.stderr
     assert "groups; copying them first" in refusal.stderr
@@ -65,3 +68,35 @@ def test_whole_cluster_stops_without_force(create_cluster):
     stop_concurrently(cluster, [0, 1, 2])
     cluster.start()
     verify_files(cluster.mounts[1], files)
+
+
+def test_stop_that_would_end_majority_is_refused(create_cluster):
+    cluster, files = start_storage_nodes(create_cluster, 2)
+    with ThreadPoolExecutor(2) as executor:
+        results = list(executor.map(lambda index: try_stop(cluster, index), [1, 2]))
+    [refusal] = [result for result in results if result.returncode != 0]
+    assert refusal.returncode == 1 and "needs 2 of its 3 controllers" in refusal.stderr
+    assert sum(map(cluster.is_node_running, [1, 2])) == 1
+    verify_files(cluster.mounts[3], files)
+
+
+def test_concurrent_restarts_of_both_replicas_take_turns(create_cluster):
+    cluster, files = start_storage_nodes(create_cluster, 2)
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(cluster.restart_node, [3, 4]))
+    events = sorted(line for index in range(CONTROLLER_COUNT)
+                    for line in cluster.read_log(index).splitlines()
+                    if re.search(r'fencing .* node "node[34]"|node "node[34]" joins', line))
+    assert ["fencing" in line for line in events[-4:]] == [True, False, True, False], events
+    verify_files(cluster.mounts[0], files)
+
+
+def test_restart_of_last_replica_is_refused(create_cluster):
+    cluster, files = start_storage_nodes(create_cluster, 2)
+    cluster.stop_node(3)
+    refusal = run_wutong("local", "restart", cluster.directory, 4, check=False)
+    assert refusal.returncode == 1 and "groups would have no complete replica" in refusal.stderr
+    cluster.start_node(3)
+    cluster.wait_for_recovery()
+    cluster.restart_node(3)
+    verify_files(cluster.mounts[4], files)

@@ -67,6 +67,9 @@ struct NodeRecord {
 
 enum class IncarnationState : uint8_t { kLive, kFenced };
 
+// How a node leaves in order. Each kind has the conditions of the table in docs/maintenance.md.
+enum class DepartureKind : uint8_t { kSignal, kStop, kRestart };
+
 // Present from an incarnation's join until its log has been recovered. Numbers are issued in
 // increasing order, so an absent one that a message names has been recovered. An incarnation that
 // has no log is recovered in the epoch of its fence.
@@ -86,6 +89,9 @@ struct IncarnationRecord {
   ProcessToken process = ProcessToken::kNone;
   uint64_t snapshot_change_sequence = 0;  // Likewise for CreateSnapshot and SnapshotSchedule.
   uint64_t quota_change_sequence = 0;     // Likewise for SetQuota.
+  // When its departure was last granted, or 0. Its fence or its heartbeat ends the grant.
+  Epoch departure_epoch = 0;
+  DepartureKind departure_kind = DepartureKind::kSignal;
 
   // Whether all that the fenced incarnation has logged is home. It then holds no lock.
   bool IsReplayed() const { return last_sequence.has_value(); }
@@ -319,12 +325,6 @@ struct ClusterMap {
     }
     return IsHealthy(group) && record.past_write_sets.empty() &&
            std::ranges::count(record.absent_disks, disk) == 0;
-  }
-  // Whether every group that `node` serves has another complete replica.
-  bool IsRedundant(NodeId node) const {
-    return std::ranges::none_of(groups, [node](const GroupRecord& group) {
-      return group.GetPrimary() == node && group.CountCompleteReplicas() == 1;
-    });
   }
   friend bool operator==(const ClusterMap&, const ClusterMap&) = default;
 };

@@ -20,11 +20,15 @@ ClusterHealth ComputeHealth(const ClusterMap& map) {
 }
 
 size_t CountConsensusMembers(const ClusterStatus& status) {
-  size_t controller_count = std::ranges::count_if(
-      status.nodes, [](const NodeStatus& node) { return node.record.is_controller; });
+  const auto is_controller = [](const NodeStatus& node) { return node.record.is_controller; };
+  return CountConsensusMembers(std::ranges::count_if(status.nodes, is_controller),
+                               status.voter_count);
+}
+
+size_t CountConsensusMembers(size_t controller_count, size_t voter_count) {
   // The store grows only to odd sizes, but a removal can leave any.
   if (controller_count > 0 && controller_count % 2 == 0) --controller_count;
-  return std::max<size_t>(controller_count, status.voter_count);
+  return std::max(controller_count, voter_count);
 }
 
 bool IsVoterMissing(const ClusterStatus& status) {

@@ -110,6 +110,7 @@ struct ClusterStatus {
 
 // The number of members on which the consensus store's majority is based, once it has grown.
 size_t CountConsensusMembers(const ClusterStatus& status);
+size_t CountConsensusMembers(size_t controller_count, size_t voter_count);
 
 // Whether a running controller has yet to vote, so that the quorum tolerates fewer failures than it
 // appears to. With an even number of controllers, one may be no member.

@@ -118,6 +118,7 @@ struct HeartbeatRequest {
   uint64_t known_tick = 0;
   uint64_t preallocated_bytes = 0;
   NodeLatencies latencies;
+  Epoch ended_departure_epoch = 0;  // Its `departure_epoch`, if the node is not leaving.
 };
 
 // Both parts are empty if no later epoch was committed in time. Each buffer is compressed.
@@ -151,7 +152,7 @@ struct ChangeMapRequest {
   std::vector<DiskStatus> disks;
 };
 
-// Answered with whether the sender's groups stay available without it and the other leaving nodes.
+// Answered with whether the sender may leave; see LeaveCoordinator.
 struct PrepareLeaveRequest {
   static constexpr rpc::MethodId kMethod = 5;
   using Response = bool;
@@ -159,6 +160,7 @@ struct PrepareLeaveRequest {
 
   // The sender waits until its last replicas have been copied, or every node is stopping.
   bool copies_last_replicas = false;
+  DepartureKind kind = DepartureKind::kSignal;
 };
 
 // The sender has released its lease permanently.

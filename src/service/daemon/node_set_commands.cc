@@ -4,9 +4,9 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
+#include "cluster/departure_gate.h"
 #include "cluster/edits/map_edits.h"
 #include "cluster/member/operator_client.h"
-#include "cluster/stop_assessment.h"
 
 namespace wutong::daemon {
 namespace {
@@ -83,14 +83,20 @@ Task<Result<Json>> RequestChange(node::Node& node, uint32_t feature_level, Chang
 Task<Result<Json>> AssessStop(node::Node& node, Json request) {
   const auto [status, map] = CO_TRY(co_await QueryCluster(node));
   std::set<NodeId> nodes = CO_TRY(SelectNodes(*map, request));
-  const cluster::StopAssessment assessment = cluster::AssessStop(*map, status, nodes);
+  const cluster::DepartureAssessment assessment = cluster::AssessDeparture(
+      *map, nodes, cluster::DepartureKind::kStop, cluster::GetLiveness(status));
   Json result{{"node_count", nodes.size()},
-              {"dependent_group_count", assessment.dependent_group_count},
+              {"dependent_group_count",
+               assessment.dependent_group_count + assessment.unavailable_group_count},
               {"replica_count", assessment.replica_count},
               {"obstacles", assessment.obstacles}};
   std::erase_if(nodes, [map](NodeId id) { return map->nodes.at(id).IsInMaintenance(); });
   result["names_in_service"] = ListNames(*map, nodes);
   co_return result;
+}
+
+Task<Result<Json>> DescribeRefusedStop(node::Node& node, Json /*request*/) {
+  co_return Json(co_await DescribeRefusedDeparture(node, cluster::DepartureKind::kStop));
 }
 
 // A "duration_seconds" of 0 ends it.
@@ -102,12 +108,9 @@ Task<Result<Json>> SetMaintenance(node::Node& node, Json request) {
   }
   const auto [status, map] = CO_TRY(co_await QueryCluster(node));
   const std::set<NodeId> nodes = CO_TRY(SelectNodes(*map, request));
-  const std::vector<std::string> obstacles = cluster::AssessStop(*map, status, nodes).obstacles;
-  if (duration_seconds > 0 && !obstacles.empty()) {
-    co_return MakeError(ErrorCode::kConflict, "{}; nothing was changed",
-                        fmt::join(obstacles, "; "));
-  }
   cluster::SetMaintenance change{ListNames(*map, nodes), duration_seconds};
+  // A controller of release 0.3.0 does not check this.
+  CO_TRY(cluster::CheckMaintenance(*map, change, cluster::GetLiveness(status)));
   co_return co_await RequestChange(node, status.feature_level, std::move(change));
 }
 
@@ -136,10 +139,25 @@ AdminCommands MakeNodeSetCommands(node::Node& node) {
     return AdminCommand{is_read_only, std::bind_front(handler, std::ref(node))};
   };
   return {{"assess-stop", make_command(true, AssessStop)},
+          {"describe-refused-stop", make_command(true, DescribeRefusedStop)},
           {"check-removal", make_command(true, CheckRemoval)},
           {"set-maintenance", make_command(false, SetMaintenance)},
           {"drain-nodes", make_command(false, SetDraining<true>)},
           {"undrain-nodes", make_command(false, SetDraining<false>)}};
+}
+
+Task<std::string> DescribeRefusedDeparture(node::Node& node, cluster::DepartureKind kind) {
+  const Result<ClusterView> view = co_await QueryCluster(node);
+  if (!view) co_return view.error().message;
+  const NodeId id = node.GetIncarnation()->membership->GetNodeId();
+  cluster::DepartureAssessment assessment =
+      cluster::AssessDeparture(*view->map, {id}, kind, cluster::GetLiveness(view->status));
+  if (assessment.dependent_group_count > 0) {
+    assessment.obstacles.push_back(
+        fmt::format("{} groups would have no complete replica", assessment.dependent_group_count));
+  }
+  if (assessment.obstacles.empty()) co_return "other nodes were leaving or not answering";
+  co_return fmt::to_string(fmt::join(assessment.obstacles, "; "));
 }
 
 Task<const cluster::ClusterMap*> WaitForMap(node::Node& node, Epoch min_epoch) {

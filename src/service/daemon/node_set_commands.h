@@ -14,4 +14,7 @@ AdminCommands MakeNodeSetCommands(node::Node& node);
 // the next suspension.
 Task<const cluster::ClusterMap*> WaitForMap(node::Node& node, Epoch min_epoch);
 
+// Returns the present reasons why `node` may not leave, for an operator.
+Task<std::string> DescribeRefusedDeparture(node::Node& node, cluster::DepartureKind kind);
+
 }  // namespace wutong::daemon

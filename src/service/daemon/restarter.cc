@@ -1,6 +1,10 @@
 #include "daemon/restarter.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "cluster/departure_gate.h"
 #include "daemon/mount_lookup.h"
+#include "daemon/node_set_commands.h"
 #include "real_runtime/direct_disk.h"
 #include "runtime/combinators.h"
 
@@ -13,7 +17,7 @@ constexpr Duration kAttemptInterval = 300ms;
 constexpr int kMaxAttemptCount = 6;
 constexpr Duration kPollInterval = 1ms;
 // Calls continue during each of these.
-constexpr Duration kReplicaTimeout = 10s;
+constexpr Duration kDepartureTimeout = 30s;
 constexpr Duration kNameExpiryTimeout = 3s;
 constexpr Duration kPageDropTimeout = 30s;
 constexpr Duration kFlushTimeout = 5s;
@@ -63,12 +67,8 @@ Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path)
   CO_TRY(co_await CheckSuccessor(program, config_path, config_,
                                  membership == nullptr ? 0 : membership->GetMap().feature_level));
   CO_TRY(CheckDisksRespond(loop_));
-  // Otherwise some groups are unavailable during the restart.
-  const auto is_redundant = [this] {
-    const cluster::Membership* const current = FindMembership();
-    return current != nullptr && current->GetMap().IsRedundant(current->GetNodeId());
-  };
-  co_await PollUntil(is_redundant, kReplicaTimeout);
+  CO_TRY(co_await WaitForDeparture());
+  absl::Cleanup cancel_departure = [this] { node_.CancelDeparture(); };
   if (fuse::Mount* const mount = mount_.FindConnectedMount()) mount->StartPageDrops();
   const auto has_no_cached_name = [this] {
     fuse::Mount* const mount = mount_.FindConnectedMount();
@@ -96,6 +96,7 @@ Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path)
       Log(LogLevel::kInfo, "restarting as {:?}: open_files={} locked_files={} drain_ms={}",
           program.native(), handover_->saved.files.files.size(),
           handover_->saved.files.locks.size(), (loop_.GetTime() - start_time) / 1ms);
+      std::move(cancel_departure).Cancel();
       handed_over_.Set();
       co_return {};
     }
@@ -106,6 +107,21 @@ Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path)
   co_return MakeError(ErrorCode::kTimeout, "{}", *obstacle);
 }
 
+// The controller paces the refusals, one per round.
+Task<Result<>> Restarter::WaitForDeparture() {
+  const TimePoint deadline = loop_.ComputeDeadline(kDepartureTimeout);
+  while (!co_await node_.RequestDeparture(cluster::DepartureKind::kRestart)) {
+    if (is_stopping_) co_return MakeError(ErrorCode::kConflict, "the node is stopping");
+    if (loop_.GetTime() < deadline) continue;
+    const std::string reasons =
+        co_await DescribeRefusedDeparture(node_, cluster::DepartureKind::kRestart);
+    co_return MakeError(ErrorCode::kConflict,
+                        "{}. Start the nodes that are down, run 'wutong node wait', and repeat it",
+                        reasons);
+  }
+  co_return {};
+}
+
 Task<> Restarter::PollUntil(std::function<bool()> predicate, Duration timeout) {
   const TimePoint deadline = loop_.ComputeDeadline(timeout);
   while (!is_stopping_ && !predicate() && loop_.GetTime() < deadline) co_await Sleep(kPollInterval);
@@ -113,6 +129,14 @@ Task<> Restarter::PollUntil(std::function<bool()> predicate, Duration timeout) {
 
 std::optional<std::string> Restarter::AdvanceHandover() {
   if (const Result<> result = CheckDisksRespond(loop_); !result) return result.error().message;
+  // A peer may have failed since the grant.
+  if (cluster::Membership* const membership = FindMembership();
+      membership != nullptr && membership->HasLease()) {
+    const size_t count = cluster::AssessDeparture(membership->GetMap(), {membership->GetNodeId()},
+                                                  cluster::DepartureKind::kSignal)
+                             .dependent_group_count;
+    if (count > 0) return fmt::format("{} groups would have no complete replica", count);
+  }
   fuse::Mount* const mount = mount_.FindConnectedMount();
   if (mount == nullptr) {
     if (node_.GetFileSystem().HasUnflushedFiles()) return "closed files are not flushed";
@@ -123,7 +147,7 @@ std::optional<std::string> Restarter::AdvanceHandover() {
   return obstacle ? obstacle : mount->CloseOwnFiles();
 }
 
-const cluster::Membership* Restarter::FindMembership() {
+cluster::Membership* Restarter::FindMembership() {
   const node::IncarnationComponents* const incarnation = node_.GetIncarnation();
   return incarnation == nullptr ? nullptr : incarnation->membership.get();
 }

@@ -30,11 +30,13 @@ class Restarter {
  private:
   Task<Result<monitor::Json>> HandleRestart(monitor::Json request);
   Task<Result<>> RunRestart(host::Path program, host::Path config_path);
+  // On success, the node counts as leaving until Node::CancelDeparture.
+  Task<Result<>> WaitForDeparture();
   // Returns when `predicate` holds, after `timeout`, or when the node is stopping.
   Task<> PollUntil(std::function<bool()> predicate, Duration timeout);
   // Returns nullopt if the state can be saved now, and otherwise what it waits for.
   std::optional<std::string> AdvanceHandover();
-  const cluster::Membership* FindMembership();
+  cluster::Membership* FindMembership();
 
   EventLoop& loop_;
   node::Node& node_;

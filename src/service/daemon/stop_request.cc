@@ -5,15 +5,9 @@
 #include <csignal>
 
 #include "cluster/edits/placement.h"
-#include "cluster/member/operator_client.h"
 
 namespace wutong::daemon {
 namespace {
-
-// Exceeds a controller's failover. Without an answer, the cluster is down or the node is cut off.
-constexpr Duration kLastReplicaTimeout = 10s;
-// A node without a last replica asks only because of concurrent stops.
-constexpr Duration kRedundantNodeTimeout = cluster::kLeaseDuration;
 
 // Such a controller starts no copy for a stop.
 bool HasOldController(const cluster::ClusterMap& map) {
@@ -34,25 +28,16 @@ monitor::Json BeginStop() {
 }  // namespace
 
 Task<Result<monitor::Json>> HandleStopRequest(node::Node& node) {
-  // The disks of a node without an incarnation are offline already.
-  if (node.GetIncarnation() == nullptr) co_return BeginStop();
-  cluster::Membership& membership = *node.GetIncarnation()->membership;
-  const cluster::ClusterMap& map = membership.GetMap();
-  const NodeId id = membership.GetNodeId();
-  const size_t last_replica_count = cluster::ListLastReplicas(map, id).size();
-  if (!map.HasDisk(id) || (last_replica_count == 0 && !membership.HasLease()))
+  if (co_await node.RequestDeparture(cluster::DepartureKind::kStop) ||
+      node.GetIncarnation() == nullptr) {
     co_return BeginStop();
-
-  const bool has_old_controller = HasOldController(map);
-  const rpc::CallHeader header{
-      .sender_node = id, .sender = membership.GetIncarnation(), .epoch = map.epoch};
-  const Result<bool> may_leave = co_await cluster::RequestLeaveAfterCopy(
-      node.GetRpcEndpoint(), node.GetControllers(), header,
-      last_replica_count > 0 ? kLastReplicaTimeout : kRedundantNodeTimeout);
-  if (may_leave.value_or(true)) co_return BeginStop();
-  co_return monitor::Json{{"is_stopping", false},
-                          {"last_replica_count", last_replica_count},
-                          {"has_old_controller", has_old_controller}};
+  }
+  const cluster::Membership& membership = *node.GetIncarnation()->membership;
+  const cluster::ClusterMap& map = membership.GetMap();
+  co_return monitor::Json{
+      {"is_stopping", false},
+      {"last_replica_count", cluster::ListLastReplicas(map, membership.GetNodeId()).size()},
+      {"has_old_controller", HasOldController(map)}};
 }
 
 }  // namespace wutong::daemon

@@ -5,9 +5,9 @@
 
 namespace wutong::daemon {
 
-// One step of `wutong node stop`. Sends SIGTERM to this process if its groups stay available, if
-// every node is stopping, or if it has no controller. Otherwise has its last replicas copied.
-// Returns "is_stopping" and, if that is false, "last_replica_count" and "has_old_controller".
+// One step of `wutong node stop`. Sends SIGTERM to this process if Node::RequestDeparture allows
+// it. Otherwise its last replicas are being copied. Returns "is_stopping" and, if that is false,
+// "last_replica_count" and "has_old_controller".
 Task<Result<monitor::Json>> HandleStopRequest(node::Node& node);
 
 }  // namespace wutong::daemon

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <algorithm>
+#include "cluster/member/operator_client.h"
 
 #include "cluster/map/map_lineage.h"
 #include "runtime/combinators.h"
@@ -155,6 +156,23 @@ Task<Result<>> Node::SynchronizeClosingFiles() {
                       drop_count - initial_drop_count);
 }
 
+Task<bool> Node::RequestDeparture(cluster::DepartureKind kind) {
+  constexpr Duration kTimeout = 10s;  // Exceeds a controller's failover.
+  ++departure_count_;
+  // The disks of a node without an incarnation are offline already.
+  if (!incarnation_) co_return true;
+  const cluster::Membership& membership = *incarnation_->membership;
+  const rpc::CallHeader header{.sender_node = membership.GetNodeId(),
+                               .sender = membership.GetIncarnation(),
+                               .epoch = membership.GetMap().epoch};
+  if (!controller_ && !membership.GetMap().HasDisk(header.sender_node)) co_return true;
+  const Result<bool> is_granted =
+      co_await cluster::RequestDeparture(*rpc_, GetControllers(), header, kind, kTimeout);
+  if (is_granted.value_or(true)) co_return true;
+  CancelDeparture();
+  co_return false;
+}
+
 Task<> Node::Leave(bool waits_for_replicas) {
   std::ignore = co_await Synchronize();  // A failure has been logged.
   // Peers need a controller right after the fence, to move their logs, so the failover goes first.
@@ -244,6 +262,7 @@ cluster::JoinOptions Node::MakeJoinOptions() {
           .is_controller = controller_ != nullptr,
           .is_ephemeral = options_.is_ephemeral,
           .is_voting = environment_.is_voting,
+          .is_departing = [this] { return departure_count_ > 0; },
           .avoid_leadership =
               [this](bool drops_large_packets) {
                 if (controller_) controller_->AvoidLeadership(drops_large_packets);

@@ -95,6 +95,10 @@ class Node {
   Task<Result<>> Synchronize(bool is_final = false);
   // For a disconnected mount: also waits for its closes, and fails if one of them drops writes.
   Task<Result<>> SynchronizeClosingFiles();
+  // Returns whether the node may leave: the controller has granted that, or none has answered for
+  // 10 s, so that this node serves nothing. It then counts as leaving until CancelDeparture.
+  Task<bool> RequestDeparture(cluster::DepartureKind kind);
+  void CancelDeparture() { --departure_count_; }
   // Makes all data durable and leaves the cluster permanently, so that no peer waits for a lease to
   // expire. Stalls through faults. No kernel may cache anything from this node.
   Task<> Leave(bool waits_for_replicas);
@@ -169,6 +173,7 @@ class Node {
   fs::HistoryPosition previous_position_;
   bool continues_history_ = false;
   bool is_ready_ = false;
+  int departure_count_ = 0;  // Those that are requested or granted.
   bool is_leaving_ = false;
   bool is_sealing_ = false;
   std::optional<Error> failure_;

@@ -1,7 +1,7 @@
 #include "sim/farm_scenario.h"
 
+#include "cluster/departure_gate.h"
 #include "cluster/member/operator_client.h"
-#include "cluster/stop_assessment.h"
 #include "runtime/combinators.h"
 #include "runtime/random.h"
 #include "sim/path_client.h"

@@ -1,7 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "base/safety_rules.h"
+#include "cluster/departure_gate.h"
 #include "cluster/member/operator_client.h"
-#include "cluster/stop_assessment.h"
 #include "sim/farm_scenario.h"
 #include "sim/fault_test_fixture.h"
 
@@ -62,19 +63,20 @@ class MaintenanceTest : public testing::Test {
     return farm_.RunTask(
         0, cluster::RequestOperatorChange(node.GetRpcEndpoint(), node.GetControllers(), change));
   }
-  cluster::StopAssessment AssessStop(const std::vector<size_t>& indexes) {
+  cluster::DepartureAssessment AssessStop(const std::vector<size_t>& indexes) {
     node::Node& node = *farm_.GetNode(0);
     const cluster::ClusterStatus status =
         farm_.RunTask(0, cluster::QueryClusterStatus(node.GetRpcEndpoint(), node.GetControllers()))
             .value();
     std::set<NodeId> nodes;
     for (const size_t index : indexes) nodes.insert(farm_.GetMembership(index).GetNodeId());
-    return cluster::AssessStop(farm_.GetLatestMap(), status, nodes);
+    return cluster::AssessDeparture(farm_.GetLatestMap(), nodes, cluster::DepartureKind::kStop,
+                                    cluster::GetLiveness(status));
   }
   void VacateSubjects(Duration duration = 1h) {
     ASSERT_TRUE(SetMaintenance({3, 4}, duration));
     farm_.RunFor(10s);
-    const cluster::StopAssessment assessment = AssessStop({3, 4});
+    const cluster::DepartureAssessment assessment = AssessStop({3, 4});
     ASSERT_EQ(assessment.dependent_group_count + assessment.replica_count, 0);
   }
   void PowerOffSubjects() {
@@ -149,6 +151,9 @@ TEST_F(MaintenanceTest, LossOfARemainingDiskLosesNothing) {
 }
 
 TEST_F(MaintenanceTest, RunningDisksServeWhileOneOtherDomainRemains) {
+  EXPECT_FALSE(SetMaintenance({1, 2, 3, 4}));
+  // Failures can leave one domain too.
+  const ScopedRuleRemoval removal("maintenance_is_checked");
   ASSERT_TRUE(SetMaintenance({1, 2, 3, 4}));
   farm_.RunFor(10s);
   farm_.Call(0, &PathClient::WriteFile, "/later", "contents");

@@ -25,6 +25,16 @@ uint64_t QueryCopiedBytes(const NodeProcess& node) {
   return status.value(monitor::Json::json_pointer("/resync/copied_bytes"), uint64_t{0});
 }
 
+// For a node without a last replica.
+std::unexpected<Error> DescribeRefusal(const NodeProcess& node) {
+  const monitor::Json reasons = node.Call("describe-refused-stop", kCallTimeout)
+                                    .value_or("other nodes are leaving or not answering");
+  return MakeError(ErrorCode::kConflict,
+                   "node {:?} keeps running: {}. Start the nodes that are down; see 'wutong "
+                   "status'. With --force it stops, and calls stall until it returns",
+                   node.GetConfig().name, reasons.get<std::string>());
+}
+
 Result<> SignalAfterCopyOfLastReplicas(const NodeProcess& node) {
   ProgressBar progress("copying", "replicas");
   uint64_t total_count = 0;
@@ -45,13 +55,13 @@ Result<> SignalAfterCopyOfLastReplicas(const NodeProcess& node) {
     }
     progress.Update(total_count - count, total_count);
 
-    // Without a last replica, it waits for the fence of a peer that is leaving or has failed.
-    bool has_progress = std::exchange(previous_count, count) != count || count == 0;
+    bool has_progress = std::exchange(previous_count, count) != count;
     if (!has_progress && Clock::now() < deadline) continue;
     if (!has_progress) {
       const uint64_t copied_bytes = QueryCopiedBytes(node);
       has_progress = std::exchange(previous_bytes, copied_bytes) != copied_bytes;
     }
+    if (!has_progress && count == 0) return DescribeRefusal(node);
     if (!has_progress) {
       return MakeError(
           ErrorCode::kConflict,

@@ -280,6 +280,12 @@ PlacementInputs ActiveController::MakePlacementInputs() const {
           .is_evicted = [this](NodeId node) { return !ListLivePeersToProbe(node).empty(); }};
 }
 
+Liveness ActiveController::MakeLiveness() const {
+  return {.is_responsive = std::bind_front(&ActiveController::IsResponsive, this),
+          .is_voting = std::bind_front(&NodeReports::IsVoting, &reports_),
+          .voter_count = term_.GetVoterCount()};
+}
+
 std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) {
   const PlacementInputs inputs = MakePlacementInputs();
   if (updates_assignments) {
@@ -552,6 +558,8 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
   const bool is_urgent = request.renewal_count == 0 || !detector_.HasContact(header.sender);
   verifier_.RecordRunningNode();
   reports_.RecordHeartbeat(draft_, header, request);
+  is_draft_edited_ |=
+      LeaveCoordinator::EndDeparture(draft_, header.sender, request.ended_departure_epoch);
   disk_reports_.RecordStatus(draft_, draft_.incarnations.at(header.sender).node, request.disks,
                              request.counted_writes);
   const TimePoint arrival_time = loop_.GetTime();
@@ -624,13 +632,11 @@ Task<Result<Epoch>> ActiveController::HandleChangeMap(rpc::CallHeader header,
 Task<Result<bool>> ActiveController::HandlePrepareLeave(rpc::CallHeader header,
                                                         PrepareLeaveRequest request) {
   bool may_leave = true;
-  if (IsLiveSender(header) && request.copies_last_replicas) {
+  if (IsLiveSender(header)) {
     CO_TRY(CheckVerified());
-    may_leave =
-        leave_coordinator_.RequestLeaveAfterCopy(draft_, MakePlacementInputs(), header.sender);
-    is_draft_edited_ |= !may_leave;
-  } else if (IsLiveSender(header)) {
-    may_leave = leave_coordinator_.RequestLeave(draft_, MakePlacementInputs(), header.sender);
+    may_leave = leave_coordinator_.RequestLeave(draft_, MakePlacementInputs(), MakeLiveness(),
+                                                header.sender, request);
+    is_draft_edited_ |= may_leave || request.copies_last_replicas;
   }
   co_await WaitForRound(/*is_urgent=*/may_leave);
   co_return may_leave;
@@ -678,7 +684,11 @@ Task<Result<Keyring>> ActiveController::HandleRegisterKey(rpc::CallHeader /*head
 Task<Result<rpc::EmptyResponse>> ActiveController::HandleOperatorChange(
     rpc::CallHeader /*header*/, OperatorChangeRequest request) {
   CO_TRY(CheckVerified());
-  const Result<> result = ApplyOperatorChange(draft_, request.change, MakePlacementInputs());
+  Result<> result;
+  if (const auto* maintenance = std::get_if<SetMaintenance>(&request.change)) {
+    result = CheckMaintenance(draft_, *maintenance, MakeLiveness());
+  }
+  if (result) result = ApplyOperatorChange(draft_, request.change, MakePlacementInputs());
   EndIncarnationsBeforeLoss();
   co_await CommitDraft();
   CO_TRY(result);

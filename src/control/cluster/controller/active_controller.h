@@ -75,6 +75,7 @@ class ActiveController {
   bool IsResponsive(NodeId node) const;
   bool IsSlowerThanStandbys() const;
   PlacementInputs MakePlacementInputs() const;
+  Liveness MakeLiveness() const;
   void Fence(Incarnation incarnation, FenceCause cause);
   void EndIncarnationsBeforeLoss();
   void Restore(ClusterMap map);

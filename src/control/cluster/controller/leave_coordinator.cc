@@ -12,49 +12,47 @@ constexpr Duration kRequestLifetime = 5s;
 
 }  // namespace
 
-bool LeaveCoordinator::RequestLeave(const ClusterMap& map, const PlacementInputs& inputs,
-                                    Incarnation incarnation) {
-  const NodeId node = map.incarnations.at(incarnation).node;
-  const auto stays_complete = [&](const Replica& replica) {
-    return replica.is_complete && replica.node != node && inputs.is_responsive(replica.node) &&
-           !leaving_incarnations_.contains(map.nodes.at(replica.node).incarnation);
+bool LeaveCoordinator::RequestLeave(ClusterMap& map, PlacementInputs inputs,
+                                    const Liveness& liveness, Incarnation incarnation,
+                                    const PrepareLeaveRequest& request) {
+  IncarnationRecord& record = map.incarnations.at(incarnation);
+  const NodeId id = record.node;
+  const auto is_running = [&](const NodeRecord& node) {
+    return node.incarnation != 0 && !node.is_ephemeral &&
+           !IsStopping(map, node.incarnation, inputs.now);
   };
-  const bool may_leave = std::ranges::all_of(map.groups, [&](const GroupRecord& group) {
-    return std::ranges::count(group.write_set, node, &Replica::node) == 0 ||
-           std::ranges::any_of(group.write_set, stays_complete);
-  });
-  if (may_leave) leaving_incarnations_.insert(incarnation);
-  return may_leave;
-}
-
-bool LeaveCoordinator::RequestLeaveAfterCopy(ClusterMap& map, PlacementInputs inputs,
-                                             Incarnation incarnation) {
-  if (RequestLeave(map, inputs, incarnation)) return true;
-  const TimePoint now = last_request_times_[incarnation] = inputs.now;
-  const auto is_staying = [&](NodeId node) {
-    const Incarnation current = map.nodes.at(node).incarnation;
-    return current != 0 && !IsStopping(current, now);
-  };
-  if (std::ranges::none_of(map.nodes | std::views::keys, is_staying)) {
-    leaving_incarnations_.insert(incarnation);
+  if (request.copies_last_replicas) last_request_times_[incarnation] = inputs.now;
+  if (AssessDeparture(map, {id}, request.kind, liveness).IsAllowed() ||
+      (request.copies_last_replicas &&
+       std::ranges::none_of(map.nodes | std::views::values, is_running))) {
+    if (map.nodes.at(id).is_controller || map.HasDisk(id)) {
+      record.departure_epoch = map.epoch;
+      record.departure_kind = request.kind;
+    }
     return true;
   }
+  if (!request.copies_last_replicas) return false;
   // Only such a node gets further replicas.
-  inputs.is_responsive = [&, is_responsive = inputs.is_responsive](NodeId node) {
-    return is_staying(node) && is_responsive(node);
+  inputs.is_responsive = [&](NodeId node) {
+    return is_running(map.nodes.at(node)) && IsNodeStaying(map, node, liveness);
   };
-  StartCopiesOfLastReplicas(map, inputs, map.incarnations.at(incarnation).node);
+  StartCopiesOfLastReplicas(map, inputs, id);
   return false;
 }
 
-void LeaveCoordinator::RemoveIncarnation(Incarnation incarnation) {
-  leaving_incarnations_.erase(incarnation);
-  last_request_times_.erase(incarnation);
+bool LeaveCoordinator::EndDeparture(ClusterMap& map, Incarnation incarnation,
+                                    Epoch departure_epoch) {
+  IncarnationRecord& record = map.incarnations.at(incarnation);
+  if (departure_epoch == 0 || departure_epoch != record.departure_epoch) return false;
+  record.departure_epoch = 0;
+  return true;
 }
 
-bool LeaveCoordinator::IsStopping(Incarnation incarnation, TimePoint now) const {
+bool LeaveCoordinator::IsStopping(const ClusterMap& map, Incarnation incarnation,
+                                  TimePoint now) const {
+  const IncarnationRecord& record = map.incarnations.at(incarnation);
   const auto request = last_request_times_.find(incarnation);
-  return leaving_incarnations_.contains(incarnation) ||
+  return (record.departure_epoch != 0 && record.departure_kind != DepartureKind::kRestart) ||
          (request != last_request_times_.end() && now < request->second + kRequestLifetime);
 }
 

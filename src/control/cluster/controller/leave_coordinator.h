@@ -1,31 +1,32 @@
 #pragma once
 
 #include <map>
-#include <set>
 
+#include "cluster/departure_gate.h"
 #include "cluster/member/space_ledger.h"
+#include "cluster/protocol.h"
 
 namespace wutong::cluster {
 
-// Decides when a node may stop in order, so that concurrent stops leave every group available.
+// Grants departures. Each grant is an edit of the map, so a later controller, the planner and
+// `wutong node ok-to-stop` see it too.
 class LeaveCoordinator {
  public:
-  // Returns whether the groups of the live `incarnation` stay available without it and the other
-  // leaving ones. If so, it counts as leaving from now on.
-  bool RequestLeave(const ClusterMap& map, const PlacementInputs& inputs, Incarnation incarnation);
+  // Returns whether the live `incarnation` may leave, and if so sets its `departure_epoch`.
+  // With `copies_last_replicas`, it may also leave once every live permanent node has asked to.
+  // Until then, this assigns disks to its last replicas, and the incarnation repeats the call.
+  bool RequestLeave(ClusterMap& map, PlacementInputs inputs, const Liveness& liveness,
+                    Incarnation incarnation, const PrepareLeaveRequest& request);
 
-  // Like RequestLeave, but also returns true if every live incarnation is leaving or waits here.
-  // Otherwise it assigns disks to the groups whose last replica is on the node. A waiting
-  // incarnation repeats the call.
-  bool RequestLeaveAfterCopy(ClusterMap& map, PlacementInputs inputs, Incarnation incarnation);
+  // Returns whether the live `incarnation` had a grant of `departure_epoch`, which has now ended.
+  static bool EndDeparture(ClusterMap& map, Incarnation incarnation, Epoch departure_epoch);
 
-  void RemoveIncarnation(Incarnation incarnation);
+  void RemoveIncarnation(Incarnation incarnation) { last_request_times_.erase(incarnation); }
 
  private:
-  bool IsStopping(Incarnation incarnation, TimePoint now) const;
+  bool IsStopping(const ClusterMap& map, Incarnation incarnation, TimePoint now) const;
 
-  std::set<Incarnation> leaving_incarnations_;
-  std::map<Incarnation, TimePoint> last_request_times_;  // Of RequestLeaveAfterCopy.
+  std::map<Incarnation, TimePoint> last_request_times_;  // With `copies_last_replicas`.
 };
 
 }  // namespace wutong::cluster

@@ -95,6 +95,11 @@ void NodeReports::RecordHeartbeat(const ClusterMap& map, const rpc::CallHeader& 
   bounds_[header.sender] = request.lower_bound;
 }
 
+bool NodeReports::IsVoting(NodeId node) const {
+  const auto report = reports_.find(node);
+  return report != reports_.end() && report->second.is_voting;
+}
+
 Version NodeReports::ComputeLowestBound(const ClusterMap& map) const {
   // The next incarnation starts at this version.
   Version lowest = GetFirstVersion(map.tick);

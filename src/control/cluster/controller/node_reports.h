@@ -19,6 +19,8 @@ class NodeReports {
   // The lowest version that an incarnation of `map` may still send; 0 if one has not reported.
   Version ComputeLowestBound(const ClusterMap& map) const;
   Epoch GetInstalledEpoch(NodeId node) const;
+  // False until the node's first heartbeat.
+  bool IsVoting(NodeId node) const;
 
   // Recomputes the values of the next two functions, and drops the reports that `map` has outlived.
   void Summarize(const ClusterMap& map, const PlacementInputs& inputs);

@@ -1,4 +1,5 @@
 #include "cluster/edits/write_sets.h"
+#include "cluster/departure_gate.h"
 
 #include <set>
 
@@ -223,10 +224,7 @@ class WriteSetPlanner {
       return ledger_[replica.disk].is_in_maintenance;
     };
     return std::ranges::none_of(group.write_set, is_in_maintenance) ||
-           std::ranges::any_of(group.write_set, [&](const Replica& replica) {
-             return replica.is_complete && !is_in_maintenance(replica) &&
-                    inputs_.is_responsive(replica.node);
-           });
+           HasStayingReplica(map_, group, {}, liveness_);
   }
 
   static bool IsStaying(const Replica& replica) { return replica.role != ReplicaRole::kRetiring; }
@@ -354,6 +352,7 @@ class WriteSetPlanner {
         continue;
       if (replica.is_complete) {
         if (!is_vacating && !IsSurplus(group, replica.disk, &Replica::is_complete)) continue;
+        if (!HasStayingReplica(map_, group, {replica.node}, liveness_)) continue;
         replica.is_complete = false;
         replica.role = ReplicaRole::kRetiring;
         replica.retire_epoch = map_.epoch;
@@ -429,6 +428,7 @@ class WriteSetPlanner {
 
   ClusterMap& map_;
   const PlacementInputs& inputs_;
+  const Liveness liveness_{.is_responsive = inputs_.is_responsive};
   SpaceLedger ledger_;
   DomainNumbering domains_;
   std::set<NodeId> slow_nodes_;

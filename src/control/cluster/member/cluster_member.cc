@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/safety_rules.h"
+#include "cluster/departure_gate.h"
 #include "cluster/map/compression.h"
 #include "cluster/map/generation.h"
 #include "cluster/map/map_lineage.h"
@@ -121,9 +122,10 @@ Task<Result<>> ClusterMember::ChangeMap(MapChange change) {
 }
 
 Task<> ClusterMember::Leave(bool waits_for_replicas) {
+  is_leaving_ = true;
   // The controller paces the refusals, one per round.
   while (waits_for_replicas && !fenced_.IsSet()) {
-    if (!map_.IsRedundant(GetNodeId())) {
+    if (!AssessDeparture(map_, {GetNodeId()}, DepartureKind::kSignal).IsAllowed()) {
       co_await changed_.Wait();
     } else if ((co_await link_->Call(MakeHeader(0), PrepareLeaveRequest{})).value_or(true)) {
       break;
@@ -371,6 +373,10 @@ Task<> ClusterMember::SendHeartbeats() {
         .join_id = join_id_,
         .known_tick = tick_};
     if (!scope_.IsClosed()) request.preallocated_bytes = GetPreallocatedBytes();
+    if (const auto record = map_.incarnations.find(GetIncarnation());
+        record != map_.incarnations.end() && !is_leaving_ && !options_.is_departing()) {
+      request.ended_departure_epoch = record->second.departure_epoch;
+    }
     request.latencies = latency_monitor_.SampleLatencies();
     request.accepted_connection_count =
         loop_.GetMetrics().GetValue(rpc::kAcceptedConnectionsMetric);

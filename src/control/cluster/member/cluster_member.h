@@ -131,6 +131,7 @@ class ClusterMember final : public Membership {
   ResyncProgress resync_progress_;
 
   TimePoint lease_deadline_;  // On a clock that is ahead of the loop's by GetPausedTime().
+  bool is_leaving_ = false;
   bool has_released_lease_ = false;
   uint64_t renewal_count_ = 0;
   Version lower_bound_ = 0;

@@ -37,6 +37,8 @@ struct JoinOptions {
   // Whether the store's member has caught up and votes. Called for each heartbeat; unset means
   // always.
   std::function<bool()> is_voting;
+  // Whether a stop or restart is in progress. Otherwise each heartbeat ends a granted departure.
+  std::function<bool()> is_departing = [] { return false; };
   // Optional. As Controller::AvoidLeadership; called for each heartbeat while its cause lasts.
   std::function<void(bool drops_large_packets)> avoid_leadership;
   // Optional. As from ListUnverifiedNodes, when that member began to vote. Read for each request.

@@ -37,10 +37,11 @@ Task<Result<>> RequestOperatorChange(rpc::RpcEndpoint& rpc, std::vector<Address>
   co_return {};
 }
 
-Task<Result<bool>> RequestLeaveAfterCopy(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
-                                         rpc::CallHeader header, Duration timeout) {
-  return CallActiveController(rpc, std::move(controllers),
-                              PrepareLeaveRequest{.copies_last_replicas = true}, timeout, header);
+Task<Result<bool>> RequestDeparture(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                                    rpc::CallHeader header, DepartureKind kind, Duration timeout) {
+  const PrepareLeaveRequest request{.copies_last_replicas = kind == DepartureKind::kStop,
+                                    .kind = kind};
+  return CallActiveController(rpc, std::move(controllers), request, timeout, header);
 }
 
 Task<Result<Keyring>> RequestKeyRegistration(rpc::RpcEndpoint& rpc,

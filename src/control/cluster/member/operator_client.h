@@ -15,9 +15,9 @@ Task<Result<ClusterStatus>> QueryClusterStatus(rpc::RpcEndpoint& rpc,
 Task<Result<>> RequestOperatorChange(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
                                      OperatorChange change, Duration timeout = 10s);
 
-// Sends a PrepareLeaveRequest with `copies_last_replicas` for the incarnation of `header`.
-Task<Result<bool>> RequestLeaveAfterCopy(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
-                                         rpc::CallHeader header, Duration timeout);
+// Sends a PrepareLeaveRequest for the incarnation of `header`. A stop copies its last replicas.
+Task<Result<bool>> RequestDeparture(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                                    rpc::CallHeader header, DepartureKind kind, Duration timeout);
 
 // Returns the new keyring. Fails as RegisterNodeKey does.
 Task<Result<Keyring>> RequestKeyRegistration(rpc::RpcEndpoint& rpc,
