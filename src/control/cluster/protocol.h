@@ -118,7 +118,10 @@ struct HeartbeatRequest {
   uint64_t known_tick = 0;
   uint64_t preallocated_bytes = 0;
   NodeLatencies latencies;
-  Epoch ended_departure_epoch = 0;  // Its `departure_epoch`, if the node is not leaving.
+  Epoch ended_departure_epoch = 0;    // Its `departure_epoch`, if the node is not leaving.
+  std::vector<NodeId> relayed_peers;  // Those to which its direct link is broken.
+  // For NodeStanding::kLinksUnverified: a sample of its links works in both directions.
+  bool has_verified_links = false;
 };
 
 // Both parts are empty if no later epoch was committed in time. Each buffer is compressed.
@@ -221,6 +224,13 @@ struct ReachabilityProbeRequest {
   static constexpr rpc::MethodId kMethod = 9;
   using Response = Buffer;  // `padding`.
   Buffer padding;
+};
+
+// Asks the receiver to probe its direct path to `node`. From feature level 4 on.
+struct CallBackProbeRequest {
+  static constexpr rpc::MethodId kMethod = 19;
+  using Response = bool;  // Whether `node` has answered.
+  NodeId node = 0;
 };
 
 }  // namespace wutong::cluster

@@ -3,6 +3,7 @@
 
 #include "cluster/edits/keyring_edits.h"
 #include "rpc/refusal.h"
+#include "rpc/relay_directory.h"
 #include "rpc/wire_format.h"
 #include "runtime/combinators.h"
 #include "security/cluster_client.h"
@@ -254,6 +255,29 @@ TEST_F(LinkTest, OnlyControllersRegisterKeysAndIssueTokens) {
   EXPECT_FALSE(Call<SharedKeyRequest>(2, 0));
   EXPECT_THAT(IssueJoinToken(nodes_[2]->keys, GetUnixTime() + 1h).error().message,
               HasSubstr("only a controller"));
+}
+
+// The relay is a controller, and still has the caller's key after the receiver has revoked it.
+TEST_F(LinkTest, RelayedConnectionIsAuthenticatedByItsEnds) {
+  struct ControllerRelaySource final : rpc::RelaySource {
+    const rpc::RelayDirectory& GetDirectory() override { return directory; }
+    rpc::RelayDirectory directory;
+  };
+  const auto source = std::make_shared<ControllerRelaySource>();
+  source->directory = {{GetAddress(0), GetAddress(1), GetAddress(2)}, {GetAddress(1)}};
+  for (const size_t index : {0, 1, 2}) nodes_[index]->endpoint->SetRelaySource(source);
+  simulator_.Partition(*machines_[0], *machines_[2]);
+  EXPECT_FALSE(Call(2, 0));
+  const NodeRequest request{Buffer::CopyFrom(std::string(rpc::kMaxMessageSize - 4, 'x'))};
+  EXPECT_EQ(
+      simulator_.RunTask(*machines_[2], nodes_[2]->endpoint->Call(GetAddress(0), {}, request)),
+      request.payload);
+  EXPECT_FALSE(Call<ControllerRequest>(2, 0));
+  ASSERT_TRUE(Call(2, 0));
+  RevokeKey(2, 0);
+  EXPECT_TRUE(rpc::IsConnectionLoss(Call(2, 0).error()));
+  EXPECT_EQ(rpc::GetRefusal(Call(2, 0).error()), rpc::Refusal::kUnknownKey);
+  EXPECT_EQ(GetServedRequestCount(1), 0);
 }
 
 TEST_F(LinkTest, TokenOnlyRegistersAndEndsWithItsIssuer) {

@@ -29,8 +29,11 @@ Result<> ProcessMessage(PeerLink& link, std::string_view peer_message, std::stri
 
 Result<> ProtectConnection(PeerLink& link, const Buffer& client_hello, const Buffer& server_hello) {
   if (!link.session) return {};
-  link.connection = TRY(link.session->ProtectConnection(
-      std::move(link.connection), Encode(client_hello, server_hello).GetView()));
+  const Buffer transcript = link.tunnel == TunnelFields()
+                                ? Encode(client_hello, server_hello)
+                                : Encode(client_hello, server_hello, link.tunnel);
+  link.connection =
+      TRY(link.session->ProtectConnection(std::move(link.connection), transcript.GetView()));
   return {};
 }
 
@@ -41,7 +44,7 @@ Task<Result<>> ExchangeClientFrames(PeerLink& link) {
 
   const Buffer server_frame = CO_TRY(co_await link.connection->Receive(kMaxHandshakeFrameSize));
   const HelloFrame server = CO_TRY(DecodeHello(server_frame, link));
-  FinishFrame finish;
+  FinishFrame finish{.tunnel = link.tunnel};
   const Result<> verification = ProcessMessage(link, server.authentication, finish.authentication);
   if (server.refusal) {
     co_return MakeRefusal(GetRefusal(*server.refusal).value_or(Refusal::kInvalidHandshake),
@@ -68,6 +71,7 @@ Task<Result<>> ExchangeServerFrames(PeerLink& link) {
 
   Buffer finish_frame = CO_TRY(co_await link.connection->Receive(kMaxHandshakeFrameSize));
   const FinishFrame finish = CO_TRY(Decode<FinishFrame>(std::move(finish_frame)));
+  link.tunnel = finish.tunnel;
   std::string unused_message;
   CO_TRY(ProcessMessage(link, finish.authentication, unused_message));
   CO_TRY(ProtectConnection(link, client_frame, Encode(server)));

@@ -27,6 +27,7 @@ void RemoteChannel::SendResponse(uint64_t call_id, const Result<Encoder>& respon
 Task<Result<>> RemoteChannel::ExchangeFrames(PeerLink link) {
   connection_ = std::move(link.connection);
   session_ = std::move(link.session);
+  RecordReceivedFrame();
   if (session_) CO_TRY(session_->AuthorizeFrame(std::nullopt));
   for (const PendingCall& call : calls_) SendOrQueueFrame(CallPrefix(call.prefix), call.body);
   while (true) CO_TRY(HandleFrame(CO_TRY(co_await connection_->Receive(kMaxFrameSize))));
@@ -63,6 +64,7 @@ Task<> RemoteChannel::SendQueuedFrames() {
 Result<> RemoteChannel::HandleFrame(Buffer frame) {
   if (is_closed_) return MakeError(ErrorCode::kUnavailable, "the channel is closed");
   has_activity_ = true;
+  RecordReceivedFrame();
   Decoder decoder(std::move(frame));
   const auto prefix = decoder.ReadValue<CallPrefix>();
   if (decoder.HasFailed()) return MakeError(ErrorCode::kCorrupt, "malformed call prefix");
@@ -104,8 +106,7 @@ void RemoteChannel::Close(const Error& error) {
 }
 
 bool RemoteChannel::CheckActivity() {
-  return std::exchange(has_activity_, false) || !calls_.empty() || running_handler_count_ > 0 ||
-         !queue_.empty() || !unacknowledged_.empty();
+  return std::exchange(has_activity_, false) || HasCallsInProgress();
 }
 
 }  // namespace wutong::rpc

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <list>
 #include <memory>
 
@@ -9,14 +10,30 @@
 
 namespace wutong::rpc {
 
+inline constexpr std::array kChannels{Channel::kForeground, Channel::kBulk, Channel::kBackground,
+                                      Channel::kControl, Channel::kPathProbe};
+
+struct ChannelPath {
+  Address peer;  // Empty if this endpoint sends no call on the connection.
+  Channel channel = Channel::kForeground;
+  Address relay;  // Empty for a direct connection.
+  bool is_incoming = false;
+};
+
 // The calls of one connection, in both directions. No call is sent twice, and a closed channel
 // stays closed.
 class RemoteChannel final : public CallChannel,
                             public ResponseSink,
+                            public IntrusiveListHook,
                             public std::enable_shared_from_this<RemoteChannel> {
  public:
-  RemoteChannel(EventLoop& loop, Dispatcher& dispatcher, SendWindow& window)
-      : dispatcher_(dispatcher), window_(window), queue_sender_(loop) {}
+  static constexpr int kNotSilent = -1;
+
+  RemoteChannel(EventLoop& loop, Dispatcher& dispatcher, SendWindow& window, ChannelPath path = {})
+      : dispatcher_(dispatcher), window_(window), path_(std::move(path)), queue_sender_(loop) {}
+
+  const ChannelPath& GetPath() const { return path_; }
+  void SetPath(ChannelPath path) { path_ = std::move(path); }
 
   // The call is queued until ExchangeFrames starts.
   void StartCall(PendingCall& call) override;
@@ -32,6 +49,16 @@ class RemoteChannel final : public CallChannel,
   void RecordActivity() { has_activity_ = true; }
   // Whether a call in either direction has been in progress since the previous check.
   bool CheckActivity();
+  bool HasPendingCalls() const { return !calls_.empty(); }
+  bool HasCallsInProgress() const {
+    return !calls_.empty() || running_handler_count_ > 0 || !queue_.empty() ||
+           !unacknowledged_.empty();
+  }
+  // The handshake counts as one.
+  uint64_t GetReceivedFrameCount() const { return received_frame_count_; }
+
+  // Incremented by the SilenceMonitor in whose list this channel is. Each frame resets it.
+  int silent_interval_count = kNotSilent;
 
  private:
   struct QueuedFrame {
@@ -46,10 +73,16 @@ class RemoteChannel final : public CallChannel,
     return !unacknowledged_.empty() && window_.IsOverdue(unacknowledged_.front());
   }
   Task<> SendQueuedFrames();
+  void RecordReceivedFrame() {
+    ++received_frame_count_;
+    silent_interval_count = kNotSilent;
+  }
   Result<> HandleFrame(Buffer frame);
 
   Dispatcher& dispatcher_;
   SendWindow& window_;
+  ChannelPath path_;
+  uint64_t received_frame_count_ = 0;
   Channel channel_ = Channel::kForeground;  // That of the calls so far.
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<PeerSession> session_;

@@ -10,13 +10,15 @@
 #include "rpc/connect_tracker.h"
 #include "rpc/dispatcher.h"
 #include "rpc/handshake.h"
+#include "rpc/refusal.h"
+#include "rpc/relay_service.h"
 #include "rpc/remote_channel.h"
+#include "rpc/route_table.h"
 #include "runtime/combinators.h"
 
 namespace wutong::rpc {
 namespace {
 
-constexpr size_t kChannelCount = std::to_underlying(Channel::kPathProbe) + 1;
 constexpr Duration kRejectionLogInterval = 10s;
 // A connection is closed after one to two of these without a call. The foreground one stays longer,
 // because opening it again delays a file operation.
@@ -28,7 +30,7 @@ struct PendingHandshake {
   Event displaced;
 };
 
-class NetworkRpcEndpoint final : public RpcEndpoint {
+class NetworkRpcEndpoint final : public RpcEndpoint, private ChannelPool {
  public:
   NetworkRpcEndpoint(EventLoop& loop, Network& network, Address address,
                      ClientAuthenticator* authenticator)
@@ -42,9 +44,16 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
         dispatcher_(loop.GetMetrics()),
         send_window_(loop),
         local_channel_(std::make_shared<LocalChannel>(loop, dispatcher_)),
+        routes_(loop, *this),
+        relay_service_(loop, network, *this,
+                       [this](const Address& peer) { return !routes_.GetRelay(peer).empty(); }),
         scope_(loop) {}
 
   void StartAccepting(std::unique_ptr<Listener> listener, Authenticator* authenticator) {
+    probe_registration_ =
+        Serve<RouteProbeRequest>(scope_, [this](CallHeader /*header*/, RouteProbeRequest request) {
+          return relay_service_.AnswerProbe(std::move(request));
+        });
     scope_.Spawn(AcceptConnections(std::move(listener), authenticator));
   }
 
@@ -67,7 +76,66 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
     return connect_tracker_.GetConnectDelay(address, loop_.GetTime());
   }
 
+  void SetRelaySource(std::shared_ptr<RelaySource> source) override {
+    relay_source_ = std::move(source);
+  }
+
+  std::vector<Route> ListRoutes() const override { return routes_.ListRoutes(); }
+
+  Task<bool> ProbeDirectPath(Address address) override {
+    return routes_.ProbeDirectPath(std::move(address));
+  }
+
  private:
+  const Address& GetOwnAddress() const override { return address_; }
+
+  const RelayDirectory& GetRelayDirectory() override {
+    static const RelayDirectory empty_directory;
+    return relay_source_ ? relay_source_->GetDirectory() : empty_directory;
+  }
+
+  std::shared_ptr<RemoteChannel> FindChannel(const Address& peer, Channel channel) override {
+    const auto slots = peers_.find(peer);
+    RemoteChannel* remote = slots == peers_.end()
+                                ? nullptr
+                                : FindOpenChannel(slots->second[std::to_underlying(channel)]);
+    return remote == nullptr ? nullptr : remote->shared_from_this();
+  }
+
+  std::shared_ptr<RemoteChannel> GetChannel(const Address& peer, Channel channel) override {
+    return GetRemoteChannel(peer, channel).shared_from_this();
+  }
+
+  std::shared_ptr<RemoteChannel> OpenProbeChannel(const Address& peer) override {
+    const ChannelPath path{peer, Channel::kPathProbe};
+    return StartChannel(path, OpenLink(path, /*is_new_route=*/false));
+  }
+
+  Task<Result<PeerLink>> OpenNewRoute(ChannelPath path) override {
+    return OpenLink(std::move(path), /*is_new_route=*/true);
+  }
+
+  void AdoptLink(ChannelPath path, PeerLink link) override {
+    CHECK(FindChannel(path.peer, path.channel) == nullptr);
+    const auto return_link = [](PeerLink value) -> Task<Result<PeerLink>> { co_return value; };
+    const std::shared_ptr<RemoteChannel> remote = StartChannel(path, return_link(std::move(link)));
+    peers_[path.peer][std::to_underlying(path.channel)] = remote;
+  }
+
+  Task<bool> SendProbe(std::shared_ptr<RemoteChannel> remote, Address destination, size_t size,
+                       Duration timeout) override {
+    if (remote->IsClosed()) co_return false;
+    ++loop_.GetMetrics().GetValue("rpc_route_probes_total");
+    Encoder body;
+    body.Write(RouteProbeRequest{std::move(destination), Buffer::CopyFrom(std::string(size, 0))});
+    PendingCall call({++last_call_id_, RouteProbeRequest::kMethod, {}, remote->GetPath().channel},
+                     body);
+    // The channel is not watched: a search must not start further ones.
+    std::exchange(remote, nullptr)->StartCall(call);
+    if (!call.result) co_await call.completed.WaitUntil(loop_.ComputeDeadline(timeout));
+    co_return call.result&& call.result->has_value();
+  }
+
   Task<Result<Decoder>> CallEncoded(const Address& address, MethodId method, CallHeader header,
                                     const Encoder& body, CallOptions options) override {
     CO_TRY(ValidateMessageSize(body));
@@ -91,7 +159,9 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
       return *local_channel_;
     }
     ++remote_call_count_;
-    return GetRemoteChannel(address, channel);
+    RemoteChannel& remote = GetRemoteChannel(address, channel);
+    if (relay_source_) routes_.WatchChannel(remote);
+    return remote;
   }
 
   static RemoteChannel* FindOpenChannel(const std::weak_ptr<RemoteChannel>& slot) {
@@ -102,11 +172,20 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   RemoteChannel& GetRemoteChannel(const Address& address, Channel channel) {
     std::weak_ptr<RemoteChannel>& slot = peers_[address][std::to_underlying(channel)];
     if (RemoteChannel* remote = FindOpenChannel(slot)) return *remote;
-    const auto remote = std::make_shared<RemoteChannel>(loop_, dispatcher_, send_window_);
+    const ChannelPath path{address, channel, routes_.GetRelay(address)};
+    const std::shared_ptr<RemoteChannel> remote =
+        StartChannel(path, OpenLink(path, /*is_new_route=*/false));
     slot = remote;
-    scope_.Spawn(OwnChannel(remote, RunOutgoingChannel(*remote, address, channel),
-                            channel == Channel::kForeground ? kForegroundIdleTime : kIdleTime));
     return *remote;
+  }
+
+  std::shared_ptr<RemoteChannel> StartChannel(const ChannelPath& path,
+                                              Task<Result<PeerLink>> open_link) {
+    auto remote = std::make_shared<RemoteChannel>(loop_, dispatcher_, send_window_, path);
+    scope_.Spawn(
+        OwnChannel(remote, RunOutgoingChannel(*remote, std::move(open_link)),
+                   path.channel == Channel::kForeground ? kForegroundIdleTime : kIdleTime));
+    return remote;
   }
 
   // Runs `task` until `remote` is closed, so that any task may close it.
@@ -121,16 +200,20 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
     }
   }
 
-  Task<> RunOutgoingChannel(RemoteChannel& remote, Address address, Channel channel) {
+  Task<> RunOutgoingChannel(RemoteChannel& remote, Task<Result<PeerLink>> open_link) {
+    const ChannelPath& path = remote.GetPath();
     ++loop_.GetMetrics().GetValue("rpc_connection_attempts_total");
     loop_.GetMetrics().GetValue("rpc_control_connection_attempts_total") +=
-        channel == Channel::kControl;
+        path.channel == Channel::kControl;
     co_await Sleep(0ns);  // The first call is queued before the attempt can fail.
-    Result<PeerLink> link = co_await OpenLink(address, channel);
+    Result<PeerLink> link = co_await open_link;
     const bool is_established = link.has_value();
     Error error = is_established ? (co_await remote.ExchangeFrames(*std::move(link))).error()
                                  : std::move(link).error();
-    error.message = fmt::format("connection to {} failed: {}", address, error.message);
+    if (!is_established && remote.is_linked() && !GetRefusal(error)) {
+      routes_.RecordConnectFailure(path);
+    }
+    error.message = fmt::format("connection to {} failed: {}", path.peer, error.message);
     Log(LogLevel::kDebug, "{}", error.message);
     if (error.code == ErrorCode::kUnauthenticated) LogRejection(error.message);
     // Whoever holds the port of a stopped node can refuse, so callers must treat it as an outage.
@@ -139,22 +222,49 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
     remote.Close(error);
   }
 
-  Task<Result<std::unique_ptr<Connection>>> OpenConnection(Address address) {
+  // Records `attempt` for GetConnectDelay.
+  template <typename T>
+  Task<Result<T>> TrackConnect(Address address, Task<Result<T>> attempt) {
     bool is_connected = false;
     connect_tracker_.BeginAttempt(address, loop_.GetTime());
     const absl::Cleanup end_attempt = [&] {
       connect_tracker_.EndAttempt(address, is_connected, loop_.GetTime());
     };
-    Result<std::unique_ptr<Connection>> connection = co_await network_.Connect(address);
-    is_connected = connection.has_value();
-    co_return connection;
+    Result<T> result = co_await attempt;
+    is_connected = result.has_value();
+    co_return result;
   }
 
-  Task<Result<PeerLink>> OpenLink(Address address, Channel channel) {
-    PeerLink link;
-    link.connection = CO_TRY(co_await OpenConnection(address));
+  Task<Result<PeerLink>> OpenLink(ChannelPath path, bool is_new_route) {
+    PeerLink link{.tunnel = {.relay = path.relay, .is_new_route = is_new_route}};
+    if (path.channel == Channel::kForeground) link.return_address = address_;
+    if (!path.relay.empty()) {
+      co_return co_await TrackConnect(path.peer, OpenTunnel(path.peer, std::move(link)));
+    }
+    // A probe of a path that calls do not use delays no call.
+    const bool is_route = routes_.GetRelay(path.peer).empty();
+    Task<Result<std::unique_ptr<Connection>>> connect = network_.Connect(path.peer);
+    link.connection = CO_TRY(
+        co_await (is_route ? TrackConnect(path.peer, std::move(connect)) : std::move(connect)));
+    co_return co_await AuthenticateServer(path.peer, std::move(link));
+  }
+
+  // The peer's handshake runs inside the connection to the relay, which can only drop its frames.
+  Task<Result<PeerLink>> OpenTunnel(Address peer, PeerLink link) {
+    const Address relay = link.tunnel.relay;
+    PeerLink outer{.tunnel = {.destination = peer}};
+    outer.connection = CO_TRY(co_await network_.Connect(relay));
+    Result<PeerLink> tunnel = co_await AuthenticateServer(relay, std::move(outer));
+    // Callers would take a refusal for the peer's.
+    if (!tunnel) {
+      co_return MakeError(ErrorCode::kUnavailable, "relay {}: {}", relay, tunnel.error().message);
+    }
+    link.connection = std::move(tunnel->connection);
+    co_return co_await AuthenticateServer(std::move(peer), std::move(link));
+  }
+
+  Task<Result<PeerLink>> AuthenticateServer(Address address, PeerLink link) {
     if (authenticator_ != nullptr) link.session = authenticator_->CreateClientSession(address);
-    if (channel == Channel::kForeground) link.return_address = address_;
     CO_TRY(co_await RunClientHandshake(link));
     co_return link;
   }
@@ -191,16 +301,25 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
                         kMaxPendingHandshakeCount);
   }
 
-  Task<> RunIncomingChannel(RemoteChannel& remote, PeerLink link) {
-    const Address peer_address = link.connection->GetPeerAddress();
-    const Result<> handshake = co_await AuthenticatePeer(link);
-    if (handshake && !link.return_address.empty()) {
+  // Runs until `link` fails.
+  Task<Result<>> ServeLink(RemoteChannel& remote, PeerLink link) {
+    CO_TRY(co_await AuthenticatePeer(link));
+    if (!link.tunnel.destination.empty()) {
+      co_return co_await relay_service_.RunTunnel(std::move(link));
+    }
+    if (const Address& peer = link.return_address; !peer.empty()) {
+      remote.SetPath({peer, Channel::kForeground, link.tunnel.relay, /*is_incoming=*/true});
+      if (link.tunnel.is_new_route) routes_.FollowRouteOfPeer(peer, link.tunnel.relay);
       // Replacing an open channel would reorder calls.
-      auto& slot = peers_[link.return_address][std::to_underlying(Channel::kForeground)];
+      auto& slot = peers_[peer][std::to_underlying(Channel::kForeground)];
       if (FindOpenChannel(slot) == nullptr) slot = remote.weak_from_this();
     }
-    const Error error =
-        handshake ? (co_await remote.ExchangeFrames(std::move(link))).error() : handshake.error();
+    co_return co_await remote.ExchangeFrames(std::move(link));
+  }
+
+  Task<> RunIncomingChannel(RemoteChannel& remote, PeerLink link) {
+    const Address peer_address = link.connection->GetPeerAddress();
+    const Error error = (co_await ServeLink(remote, std::move(link))).error();
     remote.Close({ErrorCode::kUnavailable,
                   fmt::format("connection from {} failed: {}", peer_address, error.message),
                   ECONNRESET});
@@ -230,8 +349,12 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   SendWindow send_window_;
   ConnectTracker connect_tracker_;
   std::shared_ptr<LocalChannel> local_channel_;
-  boost::unordered_flat_map<Address, std::array<std::weak_ptr<RemoteChannel>, kChannelCount>>
+  boost::unordered_flat_map<Address, std::array<std::weak_ptr<RemoteChannel>, kChannels.size()>>
       peers_;
+  std::shared_ptr<RelaySource> relay_source_;
+  RouteTable routes_;
+  RelayService relay_service_;
+  std::shared_ptr<void> probe_registration_;
   TaskScope scope_;
 };
 

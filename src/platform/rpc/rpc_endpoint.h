@@ -9,13 +9,14 @@
 //   };
 //
 // Method ranges: 1-19 cluster, 20-39 block, 40-59 lock, 60-69 wal, 70-89 fs, 90-129 node,
-// 130-139 security.
+// 130-139 security, 140-149 rpc.
 #pragma once
 
 #include <cerrno>
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/codec.h"
 #include "base/ids.h"
@@ -26,6 +27,7 @@ namespace wutong::rpc {
 
 class Authenticator;
 class ClientAuthenticator;
+class RelaySource;
 
 using MethodId = uint8_t;
 
@@ -49,6 +51,11 @@ struct CallHeader {
 struct CallOptions {
   Channel channel = Channel::kForeground;
   Duration timeout = Duration::max();
+};
+
+struct Route {
+  Address peer;
+  Address relay;
 };
 
 // Whether a call failed because its connection did, after it had been established.
@@ -106,6 +113,16 @@ class RpcEndpoint {
   // For how long the attempts to open a TCP connection to `address` have been pending or failing,
   // whether or not other connections to it work. It is 0 once one succeeds, or none is repeated.
   virtual Duration GetConnectDelay(const Address& address) const = 0;
+
+  // From now on, connections to the members of `source` go through a relay while their direct path
+  // is broken, and this endpoint relays for them. A change of route fails the pending calls to that
+  // address with kUnavailable.
+  virtual void SetRelaySource(std::shared_ptr<RelaySource> source) = 0;
+  // The peers to which no direct connection has worked since their route was chosen.
+  virtual std::vector<Route> ListRoutes() const = 0;
+  // Returns whether a new connection to `address`, without a relay, carries full-size packets in
+  // both directions within a few seconds. The peer must support feature level 4.
+  virtual Task<bool> ProbeDirectPath(Address address) = 0;
 
  protected:
   using EncodedHandler = std::function<Task<Result<Encoder>>(CallHeader, Decoder)>;

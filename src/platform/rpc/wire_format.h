@@ -31,9 +31,22 @@ struct HelloFrame {
   std::optional<Error> refusal;  // Of the server, which then closes the connection.
 };
 
+struct TunnelFields {
+  // For a relay. It connects to this address, and copies all later frames in both directions.
+  Address destination;
+  // For the destination: the relay through which this connection has come.
+  Address relay;
+  bool is_new_route = false;  // The client has just found its previous path broken.
+
+  friend bool operator==(const TunnelFields&, const TunnelFields&) = default;
+};
+
 // The second frame of the client, which its requests follow at once.
 struct FinishFrame {
+  static constexpr size_t kBaseFieldCount = 1;
+
   std::string authentication;
+  TunnelFields tunnel;  // From feature level 4 on.
 };
 
 // Followed by the request.

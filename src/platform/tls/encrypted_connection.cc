@@ -25,6 +25,9 @@ void EncryptedConnection::SendCiphertext(const Buffer& frame) {
   // Reused, because constructing an Encoder allocates.
   thread_local Encoder ciphertext;
   thread_local const Encoder empty_body;
+  // If this connection is the transport of another, the encoder holds the frame that it has just
+  // encrypted.
+  ciphertext.Clear();
   ciphertext.AppendBytes(frame);
   transport_->Send(ciphertext, empty_body);
   ciphertext.Clear();

@@ -6,7 +6,12 @@ namespace wutong::cluster {
 
 // A live node that is not trusted keeps its mount and its locks, but gets no replica, and so is no
 // lock master.
-enum class NodeStanding : uint8_t { kTrusted, kFailedRepeatedly };
+enum class NodeStanding : uint8_t {
+  kTrusted,
+  kFailedRepeatedly,
+  // From feature level 4 on: it was evicted, and has joined only because a merge needs its disk.
+  kLinksUnverified,
+};
 
 enum class FenceCause : uint8_t {
   kOrderly,      // The node has left, or the fence is not its fault.
@@ -25,7 +30,8 @@ struct NodeStability {
   friend bool operator==(const NodeStability&, const NodeStability&) = default;
 };
 
-enum class SlowCause : uint8_t { kNone, kCpu, kNetwork, kDisk };
+// kLinks needs feature level 4.
+enum class SlowCause : uint8_t { kNone, kCpu, kNetwork, kDisk, kLinks };
 
 // Maintained by cluster/controller/slow_node_detector.h.
 struct NodeSlowness {
