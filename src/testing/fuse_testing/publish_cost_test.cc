@@ -13,8 +13,7 @@ constexpr size_t kThreadCount = 4;  // For each node.
 constexpr size_t kDirectoryCount = 8;
 constexpr size_t kFrameSize = 12 * kKiB;  // Too large for the inode.
 constexpr Duration kRoundTrip = 10ms;
-// The mean time between two publishes of a thread. A node then calls each master about as often in
-// one deferral of its lock messages as a saturated node does in a cluster of 400.
+// The mean time between two publishes of a thread.
 constexpr Duration kPublishInterval = 200ms;
 constexpr Duration kWarmUpDuration = 3s;
 constexpr Duration kMeasuredDuration = 2s;
@@ -30,7 +29,7 @@ struct NamingStyle {
 
 constexpr NamingStyle kNamingStyles[] = {
     {"Part", "{name}.part", O_EXCL, 13.5, 7.2},
-    {"Mkstemp", "tmp{random}", O_EXCL, 19.3, 7.3},
+    {"Mkstemp", "tmp{random}", O_EXCL, 13.5, 7.2},
     {"HiddenRandom", ".{name}.{random}", O_EXCL, 13.5, 7.2},
     {"TmpPid", "{name}.tmp.{pid}", 0, 12.5, 5.2},
     {"NoRename", "{name}", 0, 8.7, 3.7},
@@ -54,8 +53,10 @@ class PublishCostTest : public testing::TestWithParam<NamingStyle>, public sim::
     }
     for (size_t index = 0; index < kDirectoryCount; ++index) {
       const std::string path = fmt::format("/{}", index);
-      Call(index, &PathClient::MakeDirectory, path);
-      ShareDirectory(path, index, index + 1);
+      for (const std::string& directory : {path, path + "/temporary"}) {
+        Call(index, &PathClient::MakeDirectory, directory);
+        ShareDirectory(directory, index, index + 1);
+      }
     }
     RunFor(10s);  // Opens the connections.
     auto& network = GetSimulator().GetNetwork().GetOptions();

@@ -202,10 +202,11 @@ void InodePrefetcher::PrefetchForUnlink(InodeNumber file) {
 
 bool InodePrefetcher::PrefetchForRename(InodeNumber directory, const std::string& name) {
   std::optional<std::string> target = renames_.PredictTarget(name);
-  if (!target) return false;
+  if (!renames_.PredictRename()) return false;
   TaskScope& scope = session_.membership.GetScope();
   scope.Spawn(PrefetchName(session_, directory, name, /*is_present=*/true));
-  scope.Spawn(PrefetchName(session_, directory, *std::move(target), /*is_present=*/false));
+  if (target)
+    scope.Spawn(PrefetchName(session_, directory, *std::move(target), /*is_present=*/false));
   return true;
 }
 

@@ -44,8 +44,10 @@ class InodePrefetcher {
   void RecordRename(std::string_view source, std::string_view target) {
     renames_.RecordRename(source, target);
   }
+  void RecordRenameAcrossDirectories() { renames_.RecordUnpredictableRename(); }
   // Call when the first flush of a new file starts. If its rename is likely, requests the locks of
-  // both names, so that their round trip overlaps the flush, and returns true.
+  // `name` and of any predicted target, so that their round trip overlaps the flush, and returns
+  // true.
   bool PrefetchForRename(InodeNumber directory, const std::string& name);
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <string>
+#include <utility>
 
 namespace wutong::fs {
 
@@ -10,7 +11,9 @@ namespace wutong::fs {
 // as in "a.exr.tmp", "a.part" or ".a.exr.XXXXXX" for "a.exr".
 class RenamePredictor {
  public:
+  // Call for a rename within one directory.
   void RecordRename(std::string_view source, std::string_view target) {
+    RecordUnpredictableRename();
     const size_t offset = source.find(target);
     if (offset != std::string_view::npos || DeriveTarget(source) == target) {
       credit_ = std::min(credit_ + kCreditPerRename, kMaxCredit);
@@ -21,6 +24,16 @@ class RenamePredictor {
     removed_prefix_size_ = offset != std::string_view::npos ? offset : 0;
     removed_suffix_size_ = source.size() - removed_prefix_size_ - kept_size;
     added_suffix_ = target.substr(kept_size);
+  }
+
+  // Call for a rename into another directory.
+  void RecordUnpredictableRename() {
+    rename_credit_ = std::min(rename_credit_ + kCreditPerRename, kMaxCredit);
+  }
+
+  // Call for each new file. Returns whether a rename is likely, whatever its target.
+  bool PredictRename() {
+    return std::exchange(rename_credit_, std::max(rename_credit_ - 1, 0)) > 0;
   }
 
   // Call for each new file. Returns nullopt once recent predictions have been followed by no
@@ -45,7 +58,8 @@ class RenamePredictor {
   size_t removed_prefix_size_ = 0;
   size_t removed_suffix_size_ = 0;
   std::string added_suffix_;
-  int credit_ = 0;
+  int credit_ = 0;  // For PredictTarget.
+  int rename_credit_ = 0;
 };
 
 }  // namespace wutong::fs

@@ -23,6 +23,16 @@ TEST(RenamePredictorTest, PredictsNothingForUnrelatedNames) {
   EXPECT_EQ(predictor.PredictTarget("tmp-ef56"), std::nullopt);
 }
 
+TEST(RenamePredictorTest, PredictsRenamesWithoutTheirTargets) {
+  RenamePredictor predictor;
+  EXPECT_FALSE(predictor.PredictRename());
+  predictor.RecordRename("tmp-ab12", "1.exr");
+  predictor.RecordUnpredictableRename();
+  for (const bool expects_rename : {true, true, true, true, false}) {
+    EXPECT_EQ(predictor.PredictRename(), expects_rename);
+  }
+}
+
 TEST(RenamePredictorTest, StopsWhenRenamesStop) {
   RenamePredictor predictor;
   predictor.RecordRename("1.exr.tmp", "1.exr");
