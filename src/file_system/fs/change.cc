@@ -74,6 +74,9 @@ void Change::PutBucket(CachedInode& directory, BlockNumber number, const Bucket&
   PutBlock(number, EncodeBlock(bucket));
   if (is_exclusive) return;
   PutDirectoryTime(directory, time_);
+  transaction_.shared_blocks.push_back(number);
+  transaction_.shared_blocks.push_back(directory.inode.time_range +
+                                       session_.membership.GetNodeId());
   directory.time.has_logged_change =
       session_.membership.GetMap().feature_level >= kTimeMasterFeatureLevel;
 }

@@ -133,6 +133,12 @@ class SessionRunner : private lock::LockOwner {
   TimePoint GetOpenDeadline(BlockNumber name) override;
   Task<std::vector<Block>> CollectBlocks(BlockRange range) override;
   Task<> WriteGroupHome(GroupId group) override;
+  std::vector<Block> TakePiggybackedBlocks(NodeId master) override {
+    return session_->log.TakePiggybackedBlocks(master);
+  }
+  void FinishPiggybackedWrite(BlockNumber number, Version version, bool is_home) override {
+    session_->log.FinishPiggybackedWrite(number, version, is_home);
+  }
 
   FileSystemOptions options_;
   KernelCache* kernel_cache_ = nullptr;

@@ -66,6 +66,13 @@ class LockOwner {
   virtual Task<std::vector<Block>> CollectBlocks(BlockRange range) = 0;
   // Returns when every block of `group` that was durable in the log at the call is home.
   virtual Task<> WriteGroupHome(GroupId group) = 0;
+
+  // Returns durable blocks, in ascending order, that a call to `master` is to carry. The master
+  // writes them home.
+  virtual std::vector<Block> TakePiggybackedBlocks(NodeId /*master*/) { return {}; }
+  // The outcome for one of those blocks. There may be none if its master changes.
+  virtual void FinishPiggybackedWrite(BlockNumber /*number*/, Version /*version*/,
+                                      bool /*is_home*/) {}
 };
 
 class LockClient;

@@ -48,10 +48,24 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
         group->second->GetMastership().primary_epoch != message.primary_epoch) {
       return std::nullopt;
     }
+    if (auto* relay = std::get_if<RelayMessage>(&message.body)) {
+      membership_.GetScope().Spawn(
+          RelayBlocks(client, message.group, message.primary_epoch, std::move(relay->blocks)));
+      return std::nullopt;
+    }
     if (!std::exchange(has_table_size_check_, true)) {
       membership_.GetScope().Spawn(EnforceTableSize());
     }
     return group->second->HandleMessage(client, message.body);
+  }
+
+  Task<> RelayBlocks(Incarnation client, GroupId group, Epoch primary_epoch,
+                     std::vector<Block> blocks) {
+    RelayResultMessage result;
+    for (const Block& block : blocks) result.blocks.emplace_back(block.range.first, block.version);
+    result.is_home = (co_await write_relay_.WritePiggybackedBlocks(std::move(blocks))).has_value();
+    const Urgency urgency = result.is_home ? Urgency::kPiggybacked : Urgency::kDeferred;
+    sessions_.Send(client, {group, primary_epoch, std::move(result)}, urgency);
   }
 
   bool IsAwaiting(Incarnation client) const override {

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kFixedFieldsSize = 64;
 constexpr size_t kHeldLockSize = 12;
+constexpr size_t kBlockVersionSize = 20;
 
 size_t EstimateBlockSize(const Block& block) {
   return kFixedFieldsSize + block.data.size() + 5 * block.checksums.size();
@@ -27,6 +28,9 @@ size_t EstimateSize(const ClientBody& body) {
   if (const auto* report = std::get_if<ReportMessage>(&body)) {
     size += report->locks.size() * kHeldLockSize;
   }
+  if (const auto* relay = std::get_if<RelayMessage>(&body)) {
+    for (const Block& block : relay->blocks) size += EstimateBlockSize(block);
+  }
   return size;
 }
 
@@ -38,6 +42,9 @@ size_t EstimateSize(const MasterBody& body) {
   }
   if (const auto* result = std::get_if<ReadResultMessage>(&body))
     size += EstimateSize(result->page);
+  if (const auto* result = std::get_if<RelayResultMessage>(&body)) {
+    size += result->blocks.size() * kBlockVersionSize;
+  }
   return size;
 }
 

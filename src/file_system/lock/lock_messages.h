@@ -63,6 +63,11 @@ struct ReportMessage {
   std::vector<HeldLock> locks;
   bool is_last = false;
 };
+// Like a block::RelayBlocksRequest. Answered by a RelayResultMessage, unless the master changes.
+struct RelayMessage {
+  static constexpr uint32_t kFeatureLevel = 4;
+  std::vector<Block> blocks;
+};
 
 struct GrantMessage {
   static constexpr size_t kBaseFieldCount = 7;
@@ -98,11 +103,16 @@ struct CollectMessage {
 
 // The client's report has not arrived. If it was sent through the controller, it is sent again.
 struct RequestReportMessage {};
+struct RelayResultMessage {
+  std::vector<std::pair<BlockNumber, Version>> blocks;
+  bool is_home = false;
+};
 
-using ClientBody = std::variant<AcquireMessage, CancelMessage, StageMessage, ReleaseMessage,
-                                ReadMessage, ScanMessage, CollectedMessage, ReportMessage>;
+using ClientBody =
+    std::variant<AcquireMessage, CancelMessage, StageMessage, ReleaseMessage, ReadMessage,
+                 ScanMessage, CollectedMessage, ReportMessage, RelayMessage>;
 using MasterBody = std::variant<GrantMessage, RevokeMessage, ReadResultMessage, CollectMessage,
-                                RequestReportMessage>;
+                                RequestReportMessage, RelayResultMessage>;
 
 // Upper bounds on the encoded size.
 size_t EstimateSize(const ScanPage& page);

@@ -41,7 +41,11 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
     std::optional<Block> block = co_await owner_.PrepareRelease(release);
 
     const GroupId group = GetGroupId(lock.name);
-    const Urgency urgency = lock.requested != 0 ? Urgency::kImmediate : Urgency::kDeferred;
+    Urgency urgency = lock.requested != 0 ? Urgency::kImmediate : Urgency::kDeferred;
+    // Peers rarely ask for a block that has been removed, such as the bucket of a temporary name.
+    if (lock.requested == 0 && block && !block->IsPresent() && router_.ExpectsSharedCalls()) {
+      urgency = Urgency::kPiggybacked;
+    }
     if (block) router_.Send(group, StageMessage{*std::move(block)}, urgency);
     ReleaseMessage message{lock.name, static_cast<LockRights>(dropped | DropUnusedOpenRight(lock))};
     if (const auto attachment = attachments_.find(lock.name); attachment != attachments_.end()) {

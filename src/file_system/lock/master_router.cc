@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxLocksPerReport = 8192;
 // An early release prevents the collection that would show its use, so one in this many is omitted.
 constexpr int kReaderCreditPerCollection = 32;
+// In a smaller cluster, no primary relays home writes, and most releases share a call anyway.
+constexpr size_t kMinPiggybackNodeCount = 40;
 constexpr Duration kPublishRetryInterval = 500ms;
 constexpr Epoch kUnknownEpoch = std::numeric_limits<Epoch>::max();
 
@@ -38,9 +40,34 @@ StreamToMaster& MasterRouter::GetStream(NodeId node, Incarnation incarnation) {
   std::shared_ptr<StreamToMaster>& stream = streams_[incarnation];
   if (!stream) {
     stream = std::make_shared<StreamToMaster>(
-        membership_, node, [this](MasterMessage&& message) { HandleMessage(std::move(message)); });
+        membership_, node, [this](MasterMessage&& message) { HandleMessage(std::move(message)); },
+        std::bind_front(&MasterRouter::TakeRelayMessages, this, node));
   }
   return *stream;
+}
+
+bool MasterRouter::ExpectsSharedCalls() const {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  return map.nodes.size() >= kMinPiggybackNodeCount &&
+         map.feature_level >= RelayMessage::kFeatureLevel &&
+         call_times_.size() >= map.nodes.size() / 2 &&
+         membership_.GetLoop().GetTime() < call_times_.front() + block::kMaxPiggybackDelay;
+}
+
+std::vector<ClientMessage> MasterRouter::TakeRelayMessages(NodeId master) {
+  std::vector<ClientMessage> messages;
+  if (master == membership_.GetNodeId()) return messages;
+  call_times_.push_back(membership_.GetLoop().GetTime());
+  while (call_times_.size() > membership_.GetMap().nodes.size() / 2) call_times_.pop_front();
+  if (!ExpectsSharedCalls()) return messages;
+  for (Block& block : owner_.TakePiggybackedBlocks(master)) {
+    const GroupId group = GetGroupId(block.range.first);
+    if (messages.empty() || messages.back().group != group) {
+      messages.push_back({group, primary_epochs_.at(group), RelayMessage{}});
+    }
+    std::get<RelayMessage>(messages.back().body).blocks.push_back(std::move(block));
+  }
+  return messages;
 }
 
 StreamToMaster* MasterRouter::FindMasterStream(GroupId group) {
@@ -103,6 +130,12 @@ void MasterRouter::HandleMessage(MasterMessage&& message) {
     HandleReadResult(std::move(*result));
   } else if (std::holds_alternative<RequestReportMessage>(message.body)) {
     ResendRelayedReport(message.group);
+  } else if (const auto* relayed = std::get_if<RelayResultMessage>(&message.body)) {
+    for (const auto& [number, version] : relayed->blocks) {
+      if (GetGroupId(number) == message.group) {
+        owner_.FinishPiggybackedWrite(number, version, relayed->is_home);
+      }
+    }
   } else {
     membership_.GetScope().Spawn(AnswerCollect(message.group, message.primary_epoch,
                                                std::get<CollectMessage>(message.body)));

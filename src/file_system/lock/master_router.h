@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -32,6 +33,10 @@ class MasterRouter {
   void Send(GroupId group, ClientBody body, Urgency urgency);
   void Flush(GroupId group);
 
+  // Whether the cluster is large, and this node calls the masters so often that a message is likely
+  // to find a call to share within block::kMaxPiggybackDelay.
+  bool ExpectsSharedCalls() const;
+
   // With `tag`, also acquires the lock of an absent block, and passes the tag to OnGrant.
   Task<Result<Block>> Read(BlockNumber name, std::optional<uint64_t> tag);
   // Sets `scan.id`.
@@ -52,6 +57,8 @@ class MasterRouter {
 
   StreamToMaster& GetStream(NodeId node, Incarnation incarnation);
   StreamToMaster* FindMasterStream(GroupId group);
+  // Called for each call to `master`.
+  std::vector<ClientMessage> TakeRelayMessages(NodeId master);
   bool IsCurrent(GroupId group, Epoch primary_epoch) const;
   std::shared_ptr<PendingRead> StartRead(RequestId id, GroupId group, ClientBody request);
 
@@ -77,6 +84,8 @@ class MasterRouter {
   Epoch last_epoch_ = 0;
   bool is_starting_reports_ = false;
   int reader_credit_ = 0;
+  // Of the latest calls to masters, as many as half the number of nodes; the oldest is first.
+  std::deque<TimePoint> call_times_;
   // An entry stays until it is answered, even if its caller is cancelled, since it may be granted.
   std::map<RequestId, std::shared_ptr<PendingRead>> pending_reads_;
   int64_t& message_count_ =

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/safety_rules.h"
+#include "block/write_relay.h"
 #include "cluster/membership.h"
 
 namespace wutong::lock {
@@ -31,6 +32,7 @@ struct ExchangeRequest {
 };
 
 enum class Urgency : uint8_t {
+  kPiggybacked,   // Like kDeferred, for up to block::kMaxPiggybackDelay.
   kDeferred,      // May wait for other messages to share a call with.
   kImmediate,     // Sent in the next turn of the event loop.
   kExpectsReply,  // Also asks the peer to delay its response until it has a message to return.
@@ -44,19 +46,26 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
  public:
   using IncomingRequest = ExchangeRequest<Received, Sent>;
 
-  // `receiver` is never called from within Send or Flush.
+  // `receiver` is never called from within Send or Flush. Neither is `piggyback_source`, which
+  // returns further messages for each call to `peer`.
   MessageStream(cluster::Membership& membership, NodeId peer,
-                std::function<void(Received&&)> receiver)
-      : membership_(membership), peer_(peer), receiver_(std::move(receiver)) {}
+                std::function<void(Received&&)> receiver,
+                std::function<std::vector<Sent>()> piggyback_source = {})
+      : membership_(membership),
+        peer_(peer),
+        receiver_(std::move(receiver)),
+        piggyback_source_(std::move(piggyback_source)) {}
 
   void Send(Sent message, Urgency urgency) {
     if (is_closed_) return;
     unacknowledged_.push_back(std::move(message));
     expects_reply_ |= urgency == Urgency::kExpectsReply;
-    if (urgency != Urgency::kDeferred || GetQueuedCount() - sent_count_ >= kMaxDeferredCount) {
+    if (urgency > Urgency::kDeferred || GetQueuedCount() - sent_count_ >= kMaxDeferredCount) {
       return Flush();
     }
-    if (call_time_ > TimePoint::min()) ScheduleCall(GetTime() + GetDeferralTime());
+    if (call_time_ == TimePoint::min()) return;
+    ScheduleCall(GetTime() +
+                 (urgency == Urgency::kDeferred ? GetDeferralTime() : block::kMaxPiggybackDelay));
   }
 
   // Stops deferring the messages that have been passed to Send.
@@ -185,6 +194,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   Task<> CallPeer(std::shared_ptr<MessageStream> /*self*/) {
     const uint64_t generation = generation_;
     ExchangeRequest<Sent, Received> request{generation, expects_reply_};
+    if (piggyback_source_)
+      std::ranges::move(piggyback_source_(), std::back_inserter(unacknowledged_));
     request.batch = TakeBatch();
     auto response = co_await membership_.Call(peer_, std::move(request));
     if (is_closed_) co_return;
@@ -243,6 +254,7 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   cluster::Membership& membership_;
   NodeId peer_;
   std::function<void(Received&&)> receiver_;
+  std::function<std::vector<Sent>()> piggyback_source_;
   bool is_closed_ = false;
 
   std::vector<Sent> unacknowledged_;  // Starts at the sequence number `acknowledged_count_`.

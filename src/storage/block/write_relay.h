@@ -19,13 +19,22 @@ struct RelayBlocksRequest {
   std::vector<Block> blocks;
 };
 
-// Serves RelayBlocksRequest.
+// How long a busy node of a large cluster lets a message that nobody awaits wait for another call
+// to the same peer. See journal/2101.
+inline constexpr Duration kMaxPiggybackDelay = 6s;
+
+// Serves RelayBlocksRequest, and writes the blocks that have come with other calls.
 class WriteRelay {
  public:
   // The longest time from a request to its response.
   static constexpr Duration kMaxDuration = 1500ms;
+  // The longest duration of WritePiggybackedBlocks.
+  static constexpr Duration kMaxPiggybackedDuration = 2500ms;
 
   WriteRelay(cluster::Membership& membership, BlockClient& client);
+
+  // Like a RelayBlocksRequest. No call waits for the result, so its batch is open for longer.
+  Task<Result<>> WritePiggybackedBlocks(std::vector<Block> blocks);
 
  private:
   struct Batch {
@@ -36,12 +45,20 @@ class WriteRelay {
     Event completed;
   };
 
+  struct BatchQueue {
+    Duration interval;
+    Duration max_duration;
+    std::shared_ptr<Batch> open_batch;
+  };
+
   rpc::ResponseTask<RelayBlocksRequest> HandleRequest(RelayBlocksRequest request);
-  Task<> WriteBatch(std::shared_ptr<Batch> batch);
+  Task<Result<>> WriteBlocks(BatchQueue& queue, std::vector<Block> blocks);
+  Task<> WriteBatch(BatchQueue& queue, std::shared_ptr<Batch> batch);
 
   cluster::Membership& membership_;
   BlockClient& client_;
-  std::shared_ptr<Batch> open_batch_;
+  BatchQueue request_queue_{50ms, kMaxDuration};  // A call that waits much longer starts a probe.
+  BatchQueue piggyback_queue_{1s, kMaxPiggybackedDuration};
 };
 
 }  // namespace wutong::block

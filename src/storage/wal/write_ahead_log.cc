@@ -60,6 +60,7 @@ struct RetainedRecord {
   // Cleared when the record is durable.
   BlockStateMap blocks;
   std::vector<Block> attachments;
+  std::vector<BlockNumber> shared_blocks;
 };
 
 class WriteAheadLogImpl final : public WriteAheadLog {
@@ -130,6 +131,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     for (auto& [number, data] : transaction.attachments) {
       record.attachments.push_back(MakeBlock(number, version, std::move(data)));
     }
+    std::ranges::copy(transaction.shared_blocks, std::back_inserter(record.shared_blocks));
     LogStateChanges changes = LogStateChanges::TakeFrom(transaction);
     state_.Apply(changes);
     record.changes.Append(std::move(changes));
@@ -167,6 +169,13 @@ class WriteAheadLogImpl final : public WriteAheadLog {
 
   Task<> WriteGroupHome(GroupId group) override {
     return write_back_.WriteHome(GetGroupRange(group), store::Durability::kImmediate);
+  }
+
+  std::vector<Block> TakePiggybackedBlocks(NodeId primary) override {
+    return write_back_.TakePiggybackedBlocks(primary);
+  }
+  void FinishPiggybackedWrite(BlockNumber number, Version version, bool is_home) override {
+    write_back_.FinishPiggybackedWrite(number, version, is_home);
   }
 
   Task<> Checkpoint() override {
@@ -313,7 +322,9 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     const bool had_many_records = HasManyRecords();
     while (durable_sequence_ < sealed_sequence_ && GetRecord(durable_sequence_ + 1).is_written) {
       RetainedRecord& record = GetRecord(++durable_sequence_);
-      write_back_.Add(std::exchange(record.blocks, {}).CopyBlocks());
+      std::ranges::sort(record.shared_blocks);
+      write_back_.Add(std::exchange(record.blocks, {}).CopyBlocks(),
+                      std::exchange(record.shared_blocks, {}));
       record.attachments = std::vector<Block>();
       SetMemoryBytes(record, sizeof(record) + record.encoded.size());
       durable_bytes_ += record.memory_bytes;

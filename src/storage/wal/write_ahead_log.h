@@ -51,6 +51,10 @@ struct Transaction {
 
   // This and all later transactions are not sent before ReleaseHeldRecords.
   bool is_held = false;
+
+  // Those of `images` and `discards` that peers read only through lock masters, which collect them
+  // from this node. Their home write may wait for TakePiggybackedBlocks.
+  std::vector<BlockNumber> shared_blocks;
 };
 
 struct AppendResult {
@@ -88,6 +92,11 @@ class WriteAheadLog {
   virtual bool HasPendingBlocks(BlockRange range) const = 0;
   // Returns when every block of `group` that was durable in the log at the call is home.
   virtual Task<> WriteGroupHome(GroupId group) = 0;
+  // Returns durable blocks that `primary` is to write home, for a call that is about to go there.
+  // While such calls are frequent, `shared_blocks` wait several seconds for one.
+  virtual std::vector<Block> TakePiggybackedBlocks(NodeId primary) = 0;
+  // Reports the outcome for one of those blocks. Without success, the log writes it itself.
+  virtual void FinishPiggybackedWrite(BlockNumber number, Version version, bool is_home) = 0;
   // Returns when everything appended so far is home and checkpointed.
   virtual Task<> Checkpoint() = 0;
 

@@ -50,13 +50,18 @@ WriteBackQueue::WriteBackQueue(cluster::Membership& membership, block::BlockClie
   membership_.GetScope().Spawn(RunBatches());
 }
 
-void WriteBackQueue::Add(std::vector<Block> blocks) {
+void WriteBackQueue::Add(std::vector<Block> blocks, std::span<const BlockNumber> shared_blocks) {
   if (blocks.empty()) return;
+  const TimePoint now = membership_.GetLoop().GetTime();
   for (Block& block : blocks) {
     CHECK(block.version != 0);
     added_bytes_ += sizeof(Block) + block.data.size();
     added_tombstone_count_ += !block.IsPresent();
     last_added_version_ = std::max(last_added_version_, block.version);
+    if (piggybacks_.HasRecentCall(now) &&
+        std::ranges::binary_search(shared_blocks, block.range.first)) {
+      if (const auto relay = ChooseRelay(block)) piggybacks_.AddBlock(*relay, block, now);
+    }
     blocks_.Insert(std::move(block));
   }
   if (!std::exchange(has_unsent_blocks_, true)) batch_condition_.NotifyAll();
@@ -64,6 +69,30 @@ void WriteBackQueue::Add(std::vector<Block> blocks) {
       added_tombstone_count_ >= GetBatchTombstoneCount(membership_.GetMap())) {
     RequestBatch();
   }
+}
+
+std::vector<Block> WriteBackQueue::TakePiggybackedBlocks(NodeId primary) {
+  std::vector<Block> blocks;
+  for (const BlockNumber number :
+       piggybacks_.TakeUnsent(primary, membership_.GetLoop().GetTime())) {
+    blocks_.CopyRange({number, 1}, blocks);
+  }
+  // A later state, such as a part of a range tombstone, may have replaced a block.
+  std::erase_if(blocks, [&](const Block& block) {
+    return ChooseRelay(block) != primary ||
+           GetPiggybackState(block) == PiggybackSchedule::State::kUnknown;
+  });
+  return blocks;
+}
+
+void WriteBackQueue::FinishPiggybackedWrite(BlockNumber number, Version version, bool is_home) {
+  if (const auto primary = membership_.GetMap().groups.at(GetGroupId(number)).GetPrimary()) {
+    piggybacks_.RemoveBlock(*primary, number, version);
+  }
+  if (!is_home) return;
+  blocks_.Remove({number, 1}, version);
+  ++block_count_;
+  progress_.NotifyAll();
 }
 
 void WriteBackQueue::RequestBatch() {
@@ -104,11 +133,18 @@ uint64_t WriteBackQueue::ChooseSkippedBatchCount(GroupId group) const {
 std::vector<Block> WriteBackQueue::TakeBatch() {
   const bool takes_all = std::exchange(is_batch_requested_, false);
   added_bytes_ = added_tombstone_count_ = 0;
+  if (takes_all) piggybacks_.Clear();
+  bool has_piggybacks = false;
   std::vector<Block> batch;
   blocks_.ForEachEntry([&](BlockStateMap::Entry& entry) {
     const GroupId group = GetGroupId(entry.block.range.first);
     if (entry.is_being_written || stalled_groups_.contains(group)) return;
-    if (!takes_all) {
+    const PiggybackSchedule::State state = GetPiggybackState(entry.block);
+    if (state == PiggybackSchedule::State::kWaiting) {
+      has_piggybacks = true;
+      return;
+    }
+    if (!takes_all && state == PiggybackSchedule::State::kUnknown) {
       const auto [remaining_count, is_new] = skipped_batch_counts_.try_emplace(group);
       if (is_new) remaining_count->second = ChooseSkippedBatchCount(group);
       if (remaining_count->second > 0) return;
@@ -119,7 +155,8 @@ std::vector<Block> WriteBackQueue::TakeBatch() {
   std::erase_if(skipped_batch_counts_,
                 [&](const auto& entry) { return takes_all || entry.second == 0; });
   for (auto& [group, remaining_count] : skipped_batch_counts_) --remaining_count;
-  has_unsent_blocks_ = !skipped_batch_counts_.empty();
+  piggybacks_.RemoveExpired(membership_.GetLoop().GetTime());
+  has_unsent_blocks_ = has_piggybacks || !skipped_batch_counts_.empty();
   return batch;
 }
 
@@ -132,6 +169,12 @@ std::optional<NodeId> WriteBackQueue::ChooseRelay(const Block& block) const {
     return std::nullopt;
   }
   return map.groups[group].GetPrimary();
+}
+
+PiggybackSchedule::State WriteBackQueue::GetPiggybackState(const Block& block) const {
+  const std::optional<NodeId> relay = ChooseRelay(block);
+  if (!relay) return PiggybackSchedule::State::kUnknown;
+  return piggybacks_.GetState(*relay, block, membership_.GetLoop().GetTime());
 }
 
 Task<> WriteBackQueue::WriteBatch(std::vector<Block> batch, bool is_urgent) {

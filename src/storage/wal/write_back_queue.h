@@ -2,10 +2,12 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "block/block_client.h"
 #include "wal/block_state_map.h"
+#include "wal/piggyback_schedule.h"
 
 namespace wutong::wal {
 
@@ -21,8 +23,12 @@ class WriteBackQueue {
   WriteBackQueue(cluster::Membership& membership, block::BlockClient& client, size_t batch_bytes,
                  Condition& progress);
 
-  // `blocks` must have higher versions than all that were added before.
-  void Add(std::vector<Block> blocks);
+  // `blocks` must have higher versions than all that were added before. See Transaction for
+  // `shared_blocks`, which is ascending.
+  void Add(std::vector<Block> blocks, std::span<const BlockNumber> shared_blocks);
+  // See WriteAheadLog.
+  std::vector<Block> TakePiggybackedBlocks(NodeId primary);
+  void FinishPiggybackedWrite(BlockNumber number, Version version, bool is_home);
   // Starts the next batch without delay.
   void RequestBatch();
   // Returns when the current states in `range` are home. Waits for no other block.
@@ -36,6 +42,7 @@ class WriteBackQueue {
   std::vector<Block> TakeBatch();
   // Returns the node that is to write `block` together with those of other logs, if any.
   std::optional<NodeId> ChooseRelay(const Block& block) const;
+  PiggybackSchedule::State GetPiggybackState(const Block& block) const;
   Task<> WriteBatch(std::vector<Block> batch, bool is_urgent);
   // Returns when it has written some tombstones of `group` above `last_version`.
   Task<> WriteLaterTombstones(GroupId group, Version last_version);
@@ -51,6 +58,7 @@ class WriteBackQueue {
   int64_t& block_count_;
 
   BlockStateMap blocks_;
+  PiggybackSchedule piggybacks_;
   std::set<GroupId> stalled_groups_;
   std::map<GroupId, uint64_t> skipped_batch_counts_;  // Until the unsent blocks of a group are due.
   size_t added_bytes_ = 0;                            // Since the last batch started.
