@@ -174,7 +174,7 @@ def test_list_is_unlinked_in_batches(cluster, uses_input):
 
 
 @pytest.mark.parametrize("text, expected_names", [
-    ("\ufeffa\r\n\r\nb c\r\n", ["d", "d\r"]), ("a\n\nb c", ["d", "d\r"]),
+    ("\ufeffa\r\n\r\nb c\r\n", ["d", "d\r"]), ("a\n\nb c\n", ["d", "d\r"]),
     ("d\r\na\n", ["b c", "d"])])
 def test_list_may_come_from_an_editor(directories, text, expected_names):
     for name in ("a", "b c", "d", "d\r"):
@@ -210,8 +210,6 @@ def test_truncated_list_deletes_no_other_path(tmp_path, options, terminator):
             assert result.returncode == 1 and "follows it" in result.stderr
 
 
-@pytest.mark.xfail(reason="an editor may omit the last line break too", strict=True,
-                   raises=AssertionError)
 def test_truncated_line_of_removed_file_deletes_no_other_file(tmp_path):
     (tmp_path / "frame.1").touch()
     run_wutong("rm", "--stdin", cwd=tmp_path, check=False, input="frame.1.tmp\n"[:7])

@@ -3,9 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <filesystem>
-
-#include "cli/directory_stream.h"
+#include <utility>
 
 namespace wutong::cli {
 namespace {
@@ -19,23 +17,6 @@ Result<> CheckIsAbsent(const std::string& untrimmed_path) {
                    "refusing the line {:?}: it is ambiguous, because that path exists with the "
                    "carriage return or byte order mark; use -0",
                    untrimmed_path);
-}
-
-// Whether `path` can be a proper prefix of an existing path.
-bool MayBeTruncated(const std::filesystem::path& path) {
-  if (struct stat status{}; stat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode)) {
-    return true;
-  }
-  const DirectoryStream stream = OpenStream(OpenSubdirectory(OpenParent(path.parent_path()), "."));
-  if (!stream) return true;
-  const std::string prefix = path.filename();
-  for (;;) {
-    errno = 0;
-    const dirent* entry = readdir(stream.get());
-    if (entry == nullptr) return errno != 0;
-    const std::string_view name = entry->d_name;
-    if (name.size() > prefix.size() && name.starts_with(prefix)) return true;
-  }
 }
 
 }  // namespace
@@ -77,11 +58,13 @@ Result<std::vector<PathListReader::Record>> PathListReader::ReadRecords(size_t m
 
 Result<std::string> PathListReader::ParseRecord(const Record& record) const {
   std::string path = record.text;
-  if (separator_ == '\0') {
-    if (record.is_terminated) return path;
+  if (!record.is_terminated) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "refusing {:?}: no null byte follows it, so the list may be truncated", path);
+                     "refusing {0:?}: no {1} follows it, so it may be the start of a longer path; "
+                     "end the list with a {1} if it is complete",
+                     path, separator_ == '\0' ? "null byte" : "line break");
   }
+  if (separator_ == '\0') return path;
   if (record.is_first && path.starts_with(kByteOrderMark)) {
     TRY(CheckIsAbsent(path));
     path.erase(0, kByteOrderMark.size());
@@ -90,12 +73,7 @@ Result<std::string> PathListReader::ParseRecord(const Record& record) const {
     TRY(CheckIsAbsent(path));
     path.pop_back();
   }
-  // An editor may omit the last line break.
-  if (record.is_terminated || !MayBeTruncated(path)) return path;
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "refusing {:?}: no line break follows it, so it may be the start of a longer "
-                   "path; end the list with a line break if it is complete",
-                   path);
+  return path;
 }
 
 }  // namespace wutong::cli
