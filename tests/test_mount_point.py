@@ -127,7 +127,6 @@ def test_reservation_protects_contents_of_local_directory(cluster):
 
 
 @requires_root
-@pytest.mark.xfail(reason="a symbolic link takes no flag", strict=True, raises=AssertionError)
 def test_reservation_prevents_write_through_link_in_local_directory(cluster, tmp_path):
     mount = cluster.mounts[1]
     cluster.stop_node(1)
@@ -142,6 +141,7 @@ def test_reservation_prevents_write_through_link_in_local_directory(cluster, tmp
         run_wutong(*reserve_arguments)
         run_wutong("umount", mount)
     assert write_errno != 0, "the frame has gone to local disk"
+    assert [path.readlink() for path in mount.iterdir()] == [(mount / "shots").readlink()]
 
 
 @requires_root

@@ -5,6 +5,9 @@
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 
+#include <cstdio>
+
+#include "base/log.h"
 #include "daemon/crashed_mount.h"
 #include "daemon/mount_lookup.h"
 #include "fuse_linux/mounts/mount_point.h"
@@ -14,6 +17,10 @@ namespace wutong::daemon {
 namespace {
 
 using real_runtime::OwnedDescriptor;
+
+// A symbolic link takes no attribute, and its target is not part of the directory. So it has this
+// prefix while the directory is immutable, and no program's path leads through it.
+constexpr std::string_view kDisabledLinkPrefix = ".wutong-disabled-link.";
 
 Result<> SetImmutable(const OwnedDescriptor& file, const host::Path& path, bool is_immutable) {
   if (int flags = 0; ioctl(file.Get(), FS_IOC_GETFLAGS, &flags) == 0) {
@@ -48,13 +55,23 @@ Result<> SetEntryImmutable(const OwnedDescriptor& parent, const host::Path& path
       return SetTreeImmutable(TRY(OpenEntry(parent, path, O_DIRECTORY)), path, is_immutable);
     case std::filesystem::file_type::regular:
       return SetImmutable(TRY(OpenEntry(parent, path, O_NONBLOCK)), path, is_immutable);
-    case std::filesystem::file_type::symlink:
-      if (!is_immutable) return {};
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "it has the symbolic link {:?}, whose target stays writable", path.native());
     default:
       return {};
   }
+}
+
+// `path` is that of a symbolic link in `directory`, which must be mutable.
+Result<> RenameLink(const OwnedDescriptor& directory, const host::Path& path, bool is_disabled) {
+  const std::string name = path.filename();
+  const std::string new_name = is_disabled ? fmt::format("{}{}", kDisabledLinkPrefix, name)
+                                           : name.substr(kDisabledLinkPrefix.size());
+  if (renameat2(directory.Get(), name.c_str(), directory.Get(), new_name.c_str(),
+                RENAME_NOREPLACE) != 0) {
+    return host::MakeSystemError("rename the symbolic link", path);
+  }
+  Log(LogLevel::kWarning, "renamed the symbolic link {:?} of the local directory to {:?}",
+      path.native(), new_name);
+  return {};
 }
 
 // A directory is immutable while its entries are visited, so none can be added or replaced.
@@ -63,6 +80,7 @@ Result<> SetTreeImmutable(const OwnedDescriptor& directory, const host::Path& pa
                           bool is_immutable) {
   if (is_immutable) TRY(SetImmutable(directory, path, true));
   Result<> result;
+  std::vector<host::Path> link_paths;  // Those that need another name.
   std::error_code error;
   for (std::filesystem::directory_iterator
            entry(fmt::format("/proc/self/fd/{}", directory.Get()), error),
@@ -70,13 +88,22 @@ Result<> SetTreeImmutable(const OwnedDescriptor& directory, const host::Path& pa
        !error && entry != end; entry.increment(error)) {
     const std::filesystem::file_type type = entry->symlink_status(error).type();
     if (error) break;
-    const Result<> outcome =
-        SetEntryImmutable(directory, path / entry->path().filename(), type, is_immutable);
+    const host::Path name = entry->path().filename();
+    if (type == std::filesystem::file_type::symlink &&
+        name.native().starts_with(kDisabledLinkPrefix) != is_immutable) {
+      link_paths.push_back(path / name);
+    }
+    const Result<> outcome = SetEntryImmutable(directory, path / name, type, is_immutable);
     if (result) result = outcome;
   }
   if (error)
     result = MakeError(ErrorCode::kIo, "cannot list {:?}: {}", path.native(), error.message());
-  if (!is_immutable) TRY(SetImmutable(directory, path, false));
+  if (!is_immutable || !link_paths.empty()) TRY(SetImmutable(directory, path, false));
+  for (const host::Path& link_path : link_paths) {
+    const Result<> outcome = RenameLink(directory, link_path, is_immutable);
+    if (result) result = outcome;
+  }
+  if (is_immutable) TRY(SetImmutable(directory, path, true));
   return result;
 }
 

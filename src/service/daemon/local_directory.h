@@ -8,7 +8,7 @@ namespace wutong::daemon {
 
 // Sets or clears that attribute of the directory, and of all directories and regular files below
 // it, whether or not a mount covers the canonical `mount_point`. Needs root, and a file system that
-// has the attribute.
+// has the attribute. The symbolic links below it have other names while the attribute is set.
 Result<> SetLocalDirectoryImmutable(const host::Path& mount_point, bool is_immutable);
 
 // Removes the dead mounts at `mount_point`, and makes its local directory writable again.
