@@ -15,6 +15,9 @@ HOLDER_NODE = 2
 LOCK = "fcntl.flock(file, fcntl.LOCK_EX)"
 # Each reads names, and prints whether it could make a directory with that name.
 MAKE_DIRECTORIES = "echo locked; while read name; do mkdir $name; echo $?; done"
+# The command substitution ends only after the orphan's parent has exited.
+ORPHAN_BEFORE_GRANT = (f"(output=$( (exec 9>&-; {MAKE_DIRECTORIES}) <&8 >&7 &); echo >&7) 7>&1 | "
+                       "(read line; read line; flock 9; echo; cat)")
 SHELL_HOLDERS = {
     "command": f"exec flock command.lock sh -c '{MAKE_DIRECTORIES}'",
     "descriptor": f"exec 9> descriptor.lock; flock 9; {MAKE_DIRECTORIES}",
@@ -145,9 +148,8 @@ def test_server_changes_nothing_for_former_holder(cluster):
     pytest.param(f"flock 9; ( (exec 9>&-; {MAKE_DIRECTORIES}) <&8 &) | cat", id="after_grant"),
     pytest.param(f"flock 9; (exec 9>&- 7> other.lock; flock 7; exec 7>&-; ( ({MAKE_DIRECTORIES})"
                  " <&8 &) | cat)", id="of_child_that_has_locked"),
-    pytest.param(f"( (exec 9>&-; {MAKE_DIRECTORIES}) <&8 &) | (read line; flock 9; echo; cat)",
-                 id="before_grant", marks=pytest.mark.xfail(
-                     reason="the orphan has no tag", raises=AssertionError, strict=True))])
+    pytest.param(ORPHAN_BEFORE_GRANT, id="before_grant", marks=pytest.mark.xfail(
+        reason="the orphan has no tag", raises=AssertionError, strict=True))])
 def test_orphan_without_descriptor_changes_nothing(cluster, end_locks, script):
     mount = cluster.mounts[HOLDER_NODE]
     with subprocess.Popen(["sh", "-c", f"exec 9> job.lock 8<&0; {script}"], cwd=mount,
@@ -156,6 +158,40 @@ def test_orphan_without_descriptor_changes_nothing(cluster, end_locks, script):
         assert can_make_directory(shell, mount / "before")
         end_locks(cluster)
         assert not can_make_directory(shell, mount / "after")
+
+
+def test_orphan_in_session_of_holder_changes_nothing(cluster):
+    mount = cluster.mounts[HOLDER_NODE]
+    with subprocess.Popen(["sh", "-c", f"exec 9> job.lock 8<&0; {ORPHAN_BEFORE_GRANT}"], cwd=mount,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+                          start_new_session=True) as shell:
+        shell.stdout.readline()
+        assert can_make_directory(shell, mount / "before")
+        fence_node(cluster)
+        assert not can_make_directory(shell, mount / "after")
+
+
+def test_orphan_that_was_forked_before_grant_changes_nothing(cluster):
+    mount = cluster.mounts[HOLDER_NODE]
+    (mount / "job.lock").touch()
+    script = f"exec 8<&0; ({MAKE_DIRECTORIES}) <&8 & wait"
+    with RemoteInterpreter(mount / "job.lock") as holder:
+        def evaluate_step(expression):
+            assert holder.evaluate_expression(f"({expression}, None)[-1]") == "None"
+
+        evaluate_step(f"parent := __import__('subprocess').Popen(['sh', '-c', {script!r}],"
+                      " stdin=-1, stdout=-1, bufsize=0)")
+        evaluate_step("parent.stdout.readline()")
+        evaluate_step(LOCK)
+        evaluate_step("parent.kill(), parent.wait()")
+
+        def make_directory(name):
+            evaluate_step(f"parent.stdin.write(b'{mount / name}\\n')")
+            return holder.evaluate_expression("int(parent.stdout.readline())")
+
+        assert make_directory("before") == "0"
+        fence_node(cluster)
+        assert make_directory("after") == "1"
 
 
 def test_removal_of_lock_name_commits_writes_of_its_holder(cluster):

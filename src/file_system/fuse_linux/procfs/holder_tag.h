@@ -1,5 +1,5 @@
 // An orphan has no link to its ancestors in /proc. So the holder of a lock gets a tag, which its
-// later descendants inherit: its soft RLIMIT_LOCKS, which Linux does not enforce.
+// descendants get too: its soft RLIMIT_LOCKS, which Linux does not enforce.
 #pragma once
 
 #include <optional>
@@ -9,7 +9,7 @@
 namespace wutong::fuse {
 
 // Keeps a limit that is neither infinite nor a tag. For a process of another user, it has an effect
-// only with CAP_SYS_RESOURCE. Never blocks.
+// only with CAP_SYS_RESOURCE. The first call for a process visits its descendants. Never blocks.
 void TagLockHolder(ThreadId process_id);
 
 // Returns the running process whose tag `process_id` has. Can block.

@@ -114,6 +114,12 @@ std::vector<ThreadId> ListParentChain(ThreadId thread_id) {
   return ancestors;
 }
 
+// Only fork(2) adds a process to a session, and the leader's id is not reused while it has one.
+std::optional<ThreadId> FindSessionLeader(ThreadId process_id) {
+  const pid_t leader_id = getsid(static_cast<pid_t>(process_id));
+  return leader_id > 0 ? std::optional(static_cast<ThreadId>(leader_id)) : std::nullopt;
+}
+
 }  // namespace
 
 ThreadId FindProcessId(ThreadId thread_id) {
@@ -155,10 +161,12 @@ std::vector<ThreadId> ListAncestors(ThreadId thread_id) {
   if (thread_id == ThreadId::kInvisible) return {thread_id};
   std::vector<ThreadId> ancestors = ListParentChain(thread_id);
   for (size_t index = 0; index < ancestors.size(); ++index) {
-    const std::optional<ThreadId> holder_id = FindTaggedHolder(ancestors[index]);
-    if (!holder_id || std::ranges::count(ancestors, *holder_id) > 0) continue;
-    for (const ThreadId id : ListParentChain(*holder_id)) {
-      if (std::ranges::count(ancestors, id) == 0) ancestors.push_back(id);
+    for (const std::optional<ThreadId> ancestor_id :
+         {FindTaggedHolder(ancestors[index]), FindSessionLeader(ancestors[index])}) {
+      if (!ancestor_id || std::ranges::count(ancestors, *ancestor_id) > 0) continue;
+      for (const ThreadId id : ListParentChain(*ancestor_id)) {
+        if (std::ranges::count(ancestors, id) == 0) ancestors.push_back(id);
+      }
     }
   }
   return ancestors;
