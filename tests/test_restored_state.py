@@ -7,6 +7,7 @@ import functools
 import json
 import multiprocessing
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -342,17 +343,35 @@ def test_mount_survives_crash_with_slow_page_drop(create_cluster):
         assert reader.evaluate_expression("file.read(7)") == "b'texture'"
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel sends no request at its size")
-def test_sendfile_does_not_end_at_old_size_during_restart(cluster, local_directory):
+COPY_APPENDED_BYTES = "os.sendfile(os.memfd_create('copy'), file.fileno(), 3, 100)"
+
+
+@pytest.mark.parametrize("change", ["file.seek(3), file.write(b'more'), file.close()",
+                                    "os.truncate(path, 7)"], ids=["close", "truncate"])
+def test_sendfile_does_not_end_at_old_size_during_restart(cluster, local_directory, change):
     peer, _, local = (mount / "log" for mount in cluster.mounts)
     peer.write_bytes(b"old")
-    with RemoteInterpreter(local, "rb") as reader:
+    with RemoteInterpreter(local, "rb") as reader, RemoteInterpreter(peer) as writer:
         with keep_node_between_programs(cluster, local_directory):
-            with peer.open("ab") as file:
-                file.write(b"more")
-            reader.send_expression("os.sendfile(os.memfd_create('copy'), file.fileno(), 3, 100)")
-            result = reader.read_result()
-    assert result != "0"
+            writer.send_expression(f"({change}, None)[-1]")
+            wait_until(lambda: (cluster.mounts[1] / "log").stat().st_size == 7)
+            assert writer.read_result(timeout=1) is None
+        assert writer.read_result() == "None"
+        assert reader.evaluate_expression(COPY_APPENDED_BYTES) == "4"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the kernel sends no request at its size")
+def test_sendfile_does_not_end_at_old_size_during_fence(cluster):
+    peer, _, local = (mount / "log" for mount in cluster.mounts)
+    peer.write_bytes(b"old")
+    with RemoteInterpreter(local, "rb") as reader, cluster.keep_nodes_paused(2):
+        with peer.open("ab") as file:
+            file.write(b"more")
+        reader.send_expression(COPY_APPENDED_BYTES)
+        wait_until(lambda: is_waiting_for_reply(reader.process.pid)
+                   or select.select([reader.process.stdout], [], [], 0)[0])
+        assert is_waiting_for_reply(reader.process.pid)
 
 
 @pytest.mark.xfail(strict=True, reason="refusing the write-back would drop accepted stores")

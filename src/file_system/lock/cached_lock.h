@@ -57,7 +57,7 @@ struct CachedLock : boost::intrusive::list_base_hook<> {
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
   LockRights GetDeferredRights() const {
-    return deferral == Deferral::kNone ? 0 : revoking & kModeX;
+    return deferral == Deferral::kNone ? 0 : revoking & deferred_mode;
   }
 
   LockRights GetUsableRights() const {
@@ -110,6 +110,7 @@ struct CachedLock : boost::intrusive::list_base_hook<> {
   LockRights requested = 0;  // By the peers that wait for `revoking` or `releasing`.
   uint8_t quiet_period_seconds = 1;
   Deferral deferral = Deferral::kNone;
+  LockRights deferred_mode = kModeX;
 
   bool has_fallback : 1 = false;  // One of those peers has.
   bool is_polled : 1 = false;     // From the latest revoke.

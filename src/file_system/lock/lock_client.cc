@@ -134,6 +134,14 @@ class CachingLockClient final : public LockClient,
     CachedLock* lock = FindLock(name);
     CHECK(lock != nullptr && (lock->pinned & kModeX) != 0);
     if (lock->deferral == Deferral::kNone) lock->deferral = Deferral::kActive;
+    lock->deferred_mode = kModeX;
+    AdvanceLock(*lock);
+  }
+
+  void LimitDeferralToReading(BlockNumber name) override {
+    CachedLock* lock = FindLock(name);
+    if (lock == nullptr || lock->deferral == Deferral::kNone) return;
+    lock->deferred_mode = kModeS;
     AdvanceLock(*lock);
   }
 

@@ -128,6 +128,8 @@ class LockClient {
   // Keeps the mode, which the caller has pinned, until EndDeferral. Unlike a pin, this admits new
   // pins after a revoke, so it can span several operations.
   virtual void DeferRelease(BlockNumber name) = 0;
+  // From now on, the deferral keeps only S, so peers can read. The next DeferRelease ends that.
+  virtual void LimitDeferralToReading(BlockNumber name) = 0;
   // Does nothing if the release is not deferred.
   virtual void EndDeferral(BlockNumber name) = 0;
   // Like Release, but admits no new pins and waits for the present ones. Only for rights of kModeX.

@@ -73,6 +73,25 @@ TEST_F(LockServiceTest, DeferredReleaseAdmitsLocalPinsAndDelaysPeerUntilItEnds) 
   EXPECT_THAT(granted_nodes_, ElementsAre(2));
 }
 
+TEST_F(LockServiceTest, DeferralThatIsLimitedToReadingDelaysOnlyWriters) {
+  {
+    const LockPin pin = Lock(1, {kName, kModeX});
+    GetClient(1).DeferRelease(kName);
+  }
+  StartLock(2, {kName, kModeS});
+  RunFor(1s);
+  GetClient(1).LimitDeferralToReading(kName);
+  RunFor(1s);
+  EXPECT_THAT(granted_nodes_, ElementsAre(2));
+  StartLock(0, {kName, kModeX});
+  RunFor(1s);
+  EXPECT_TRUE(GetClient(1).TryPin(kName, kModeS));
+  EXPECT_THAT(granted_nodes_, ElementsAre(2));
+  GetClient(1).EndDeferral(kName);
+  RunFor(1s);
+  EXPECT_THAT(granted_nodes_, ElementsAre(2, 0));
+}
+
 TEST_F(LockServiceTest, LocalAndCachedLocksCostNoFrameAndRemoteOnesOneCall) {
   ASSERT_TRUE(Lock(0, {kName, kModeS}));
   EXPECT_EQ(GetFrameCount(), 0);

@@ -80,6 +80,15 @@ TEST_F(ReaderRefreshTest, TruncationByPathWaitsForDrop) {
   ExpectWaitForDrop(GetPeer().SetAttributes(GetInode(), {.size = 1}));
 }
 
+TEST_F(ReaderRefreshTest, ExtensionByPathNeedsNoEndOfItsDeferral) {
+  farm_.RunTask(kMountedNode, UnlockPage());
+  const fs::AttributeChanges changes{.size = 3 * kPageSize, .defers_release = true};
+  const auto truncation = farm_.StartTask(kPeer, GetPeer().SetAttributes(GetInode(), changes));
+  farm_.RunFor(100ms);
+  ASSERT_TRUE(truncation->has_value());
+  EXPECT_EQ(file_.inode->attributes.size, 3 * kPageSize);
+}
+
 // The truncating node can keep the file's lock until the open returns, and the drop can need it.
 TEST_F(ReaderRefreshTest, TruncatingOpenLeavesWaitToClose) {
   const auto truncation = farm_.StartTask(kPeer, GetPeer().SetAttributes(GetInode(), {.size = 0}));

@@ -5,10 +5,16 @@
 namespace wutong::cluster {
 
 bool ReservationIndex::IsInodeReserved(BlockNumber inode) const {
-  return std::ranges::any_of(ListReservingNodes(), [&](NodeId node) {
+  return !ListNodesReserving(inode).empty();
+}
+
+std::vector<NodeId> ReservationIndex::ListNodesReserving(BlockNumber inode) const {
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(ListReservingNodes(), std::back_inserter(nodes), [&](NodeId node) {
     const ReservedFiles& files = map_.nodes.at(node).restart.files;
     return files.covers_all_inodes || std::ranges::binary_search(files.open_inodes, inode);
   });
+  return nodes;
 }
 
 bool ReservationIndex::HasConflict(NodeId requester, const ReservedRange& range) const {

@@ -10,6 +10,7 @@ class ReservationIndex {
   explicit ReservationIndex(const ClusterMap& map) : map_(map) {}
 
   bool IsInodeReserved(BlockNumber inode) const;
+  std::vector<NodeId> ListNodesReserving(BlockNumber inode) const;
   // Whether a node other than `requester` has reserved a range that conflicts with `range`.
   bool HasConflict(NodeId requester, const ReservedRange& range) const;
 

@@ -37,13 +37,19 @@ Task<> WaitForPossibleDeadlock(Session& session, RefreshInodeRequest request) {
   }
 }
 
+bool HasReservedInode(const Session& session, NodeId node, InodeNumber inode) {
+  return std::ranges::count(session.restart_reservations.ListNodesReserving(inode), node) > 0;
+}
+
 rpc::ResponseTask<RefreshInodeRequest> HandleRefresh(Session& session, rpc::CallHeader /*header*/,
                                                      RefreshInodeRequest request) {
   // The reply to a local truncation would restore the attributes from before the peer's change.
   while (!request.blocks_refreshes && session.blocked_refreshes.contains(request.inode)) {
     co_await session.refreshes_unblocked.Wait();
   }
-  if (!request.is_for_move && !session.open_pins.contains(request.inode)) {
+  // A new incarnation has its open files before their pins.
+  if (!request.is_for_move && !session.open_pins.contains(request.inode) &&
+      !session.open_files.FindFile(request.inode)) {
     // Otherwise each close of a shared log would call every node that has ever opened it.
     if (request.is_for_readers) session.locks.Release(request.inode, lock::kOpen);
   } else if (KernelCache* const cache = session.kernel_cache) {
@@ -54,6 +60,12 @@ rpc::ResponseTask<RefreshInodeRequest> HandleRefresh(Session& session, rpc::Call
     } else {
       co_await refresh;
     }
+  }
+  // The handover of the mount also cancels a refresh that is in progress.
+  if (request.is_for_readers && session.kernel_cache == nullptr &&
+      HasReservedInode(session, session.membership.GetNodeId(), request.inode)) {
+    co_return MakeError(ErrorCode::kUnavailable, "this node's next process has inode {} open",
+                        request.inode);
   }
   co_return rpc::EmptyResponse{};
 }
@@ -78,7 +90,8 @@ Task<> AppendHolders(Session& session, RefreshInodeRequest request,
                                : std::nullopt;
     const auto nodes = co_await ListPossibleHolders(session, request.inode, rights);
     if (!nodes) continue;
-    if (locked && nodes->empty()) locked->cached->is_unshared = true;
+    if (locked && nodes->empty() && !session.restart_reservations.IsInodeReserved(request.inode))
+      locked->cached->is_unshared = true;
     for (const NodeId node : *nodes) refreshes.push_back({node, request});
     co_return;
   }
@@ -98,13 +111,16 @@ void InvalidateLocalNames(Session& session, const std::vector<PeerRefresh>& refr
   }
 }
 
-// A node drops the pages of its open files when its lease ends.
-Task<> RefreshPeer(cluster::Membership& membership, PeerRefresh refresh) {
-  const auto is_live = [&] {
-    const auto& nodes = membership.GetMap().nodes;
-    return nodes.contains(refresh.node) && nodes.at(refresh.node).incarnation != 0;
+// A node drops the pages of its open files when its lease ends. During a restart, its kernel keeps
+// their sizes.
+Task<> RefreshPeer(Session& session, PeerRefresh refresh) {
+  const auto needs_answer = [&] {
+    const auto& nodes = session.membership.GetMap().nodes;
+    return (nodes.contains(refresh.node) && nodes.at(refresh.node).incarnation != 0) ||
+           (refresh.request.is_for_readers &&
+            HasReservedInode(session, refresh.node, refresh.request.inode));
   };
-  while (!co_await membership.Call(refresh.node, refresh.request) && is_live()) {
+  while (!co_await session.membership.Call(refresh.node, refresh.request) && needs_answer()) {
     co_await Sleep(kRetryInterval);
   }
 }
@@ -113,9 +129,19 @@ Task<> CallPeers(Session& session, std::vector<PeerRefresh> refreshes) {
   std::vector<Task<>> calls;
   for (const PeerRefresh& refresh : refreshes) {
     if (refresh.node == session.membership.GetNodeId()) continue;
-    calls.push_back(RefreshPeer(session.membership, refresh));
+    calls.push_back(RefreshPeer(session, refresh));
   }
   co_await WhenAll(std::move(calls));
+}
+
+// Such a node holds no lock between its incarnations.
+void AppendRestartingNodes(const Session& session, const RefreshInodeRequest& request,
+                           std::vector<PeerRefresh>& refreshes) {
+  for (const NodeId node : session.restart_reservations.ListNodesReserving(request.inode)) {
+    if (std::ranges::count(refreshes, node, &PeerRefresh::node) == 0) {
+      refreshes.push_back({node, request});
+    }
+  }
 }
 
 Task<Result<>> RefreshReaders(Session& session, InodeNumber inode, bool blocks_refreshes) {
@@ -125,7 +151,10 @@ Task<Result<>> RefreshReaders(Session& session, InodeNumber inode, bool blocks_r
     request.size = MakeAttributes(session, *locked).status.size;
   }
   std::vector<PeerRefresh> refreshes;
+  // A reservation can both end and start while the lock's master answers.
+  AppendRestartingNodes(session, request, refreshes);
   co_await AppendHolders(session, request, refreshes);
+  AppendRestartingNodes(session, request, refreshes);
   co_await CallPeers(session, std::move(refreshes));
   co_return {};
 }
@@ -184,6 +213,8 @@ bool NeedsRefreshAfterTruncation(const Session& session, InodeNumber inode,
 
 Task<Result<>> RefreshAfterTruncation(Session& session, InodeNumber inode) {
   const auto block = BlockRefreshes(session, inode);
+  // A peer reads the file's attributes to raise its kernel's size.
+  session.locks.LimitDeferralToReading(inode);
   co_return co_await RefreshReaders(session, inode, /*blocks_refreshes=*/true);
 }
 
