@@ -22,7 +22,8 @@ struct PendingWorkRequest {
 void ServePendingWork(cluster::Membership& membership, wal::WriteAheadLog& log);
 
 // Has every live node write its log home, and returns their pending work as of just before that.
-// Fails with kUnavailable if a node does not answer or a recovery is pending.
+// Waits for the recovery of each node that has failed without an answer. Fails with kUnavailable if
+// that takes over 10 s, or an answer over 30 s.
 Task<Result<PendingWork>> CollectPendingWork(cluster::Membership& membership);
 
 }  // namespace wutong::fs

@@ -11,7 +11,8 @@ namespace {
 // real if it is in three consecutive ones with the same witness: the first shows that its cause
 // preceded the second, and the third that nothing changed during the second.
 constexpr int kListingScanCount = 3;
-constexpr int kMaxFailedSynchronizationCount = 30;
+constexpr int kMinSynchronizationAttemptCount = 3;
+constexpr Duration kSynchronizationTimeout = 30s;
 constexpr int kMaxFailedScanCount = 5;
 constexpr int kMaxAttemptCount = 5;
 // The CellMapping::shift of each scan that sums. Concurrent operations mostly touch runs of
@@ -89,9 +90,12 @@ class FileSystemCheck {
   }
 
   Task<Result<ClusterState>> WaitForState() {
+    const EventLoop& loop = co_await GetCurrentLoop();
+    const TimePoint deadline = loop.ComputeDeadline(kSynchronizationTimeout);
     for (int attempt = 1;; ++attempt) {
       Result<ClusterState> state = co_await FetchState();
-      if (state || attempt == kMaxFailedSynchronizationCount) co_return state;
+      if (state || (attempt >= kMinSynchronizationAttemptCount && loop.GetTime() >= deadline))
+        co_return state;
       co_await Sleep(kRetryInterval);
     }
   }

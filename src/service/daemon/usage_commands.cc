@@ -8,10 +8,6 @@
 namespace wutong::daemon {
 namespace {
 
-// A recovery that takes longer lacks a group.
-constexpr int kMaxAttemptCount = 10;
-constexpr Duration kRetryInterval = 1s;
-
 Result<GroupLists> ListGroupsByPrimary(const cluster::ClusterMap& map) {
   std::map<NodeId, std::vector<GroupId>> groups_by_primary;
   for (size_t group = 0; group < map.groups.size(); ++group) {
@@ -29,13 +25,10 @@ Result<GroupLists> ListGroupsByPrimary(const cluster::ClusterMap& map) {
 
 Task<Result<GroupLists>> WriteLogsHome(node::IncarnationComponents& components) {
   cluster::Membership& membership = *components.membership;
-  for (int attempt = 1;; ++attempt) {
-    GroupLists lists = CO_TRY(ListGroupsByPrimary(membership.GetMap()));
-    const Result<fs::PendingWork> work = co_await fs::CollectPendingWork(membership);
-    if (work) co_return lists;
-    if (attempt == kMaxAttemptCount) co_return std::unexpected(work.error());
-    co_await Sleep(kRetryInterval);
-  }
+  // An unavailable group fails the scan, and can also delay a recovery.
+  std::ignore = CO_TRY(ListGroupsByPrimary(membership.GetMap()));
+  std::ignore = CO_TRY(co_await fs::CollectPendingWork(membership));
+  co_return ListGroupsByPrimary(membership.GetMap());
 }
 
 Task<Result<monitor::Json>> StartScan(node::Node& node, const config::NodeConfig& config,

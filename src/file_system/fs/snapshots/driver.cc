@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "cluster/barrier.h"
 #include "fs/snapshots/cleaner.h"
 #include "fs/snapshots/group_scan.h"
 #include "fs/snapshots/messages.h"
@@ -13,7 +14,8 @@ using cluster::SnapshotOrigin;
 using cluster::SnapshotPhase;
 using cluster::SnapshotRecord;
 
-constexpr Duration kBarrierTimeout = 10s;
+// Release 0.3.0 leaves the snapshots to the lowest live node, even if that is ephemeral.
+constexpr uint32_t kPermanentDriverFeatureLevel = 4;
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kErrorRetryInterval = 1min;
 // For one block. It doubles after each pass that has skipped a block.
@@ -33,19 +35,11 @@ class SnapshotDriver {
 
   Task<> AdvancePhases() {
     for (;;) {
-      co_await WaitUntilDriver();
-      const SnapshotRecord* record = nullptr;
-      // Writers wait during the first of these.
-      for (const SnapshotPhase phase :
-           {SnapshotPhase::kStarting, SnapshotPhase::kSettling, SnapshotPhase::kPreparing}) {
-        if (record == nullptr) record = map_.snapshots.FindInPhase(phase);
-      }
-      if (record == nullptr) {
+      const std::optional<cluster::EndSnapshotPhase> change = SelectPhaseEnd();
+      if (!change) {
         co_await membership_.GetChangeCondition().Wait();
-        continue;
-      }
-      const cluster::EndSnapshotPhase change{record->id, record->phase};
-      if (!co_await RunBarrier(change.phase) || !co_await membership_.ChangeMap(change)) {
+      } else if (co_await RunUntil(RunPhaseBarrier(change->phase), WaitUntilSuperseded(*change)) &&
+                 !co_await membership_.ChangeMap(*change)) {
         co_await Sleep(kRetryInterval);
       }
     }
@@ -65,9 +59,10 @@ class SnapshotDriver {
         Log(LogLevel::kError, "cannot record the deletion of a snapshot: {}",
             DescribeError(result.error()));
         co_await Sleep(kErrorRetryInterval);
-      } else if (!co_await RunBarrier(change.phase) || !co_await membership_.ChangeMap(change)) {
-        co_await Sleep(kRetryInterval);
+        continue;
       }
+      co_await RunPhaseBarrier(change.phase);
+      if (!co_await membership_.ChangeMap(change)) co_await Sleep(kRetryInterval);
     }
   }
 
@@ -95,7 +90,8 @@ class SnapshotDriver {
         ids.push_back(record.id);
         min_tick = std::min(min_tick, record.tick);
       }
-      if (ids.empty() || !co_await RunBarrier(SnapshotPhase::kCleaning)) continue;
+      if (ids.empty()) continue;
+      co_await RunPhaseBarrier(SnapshotPhase::kCleaning);
       const Result<bool> is_complete =
           co_await CleanAllGroups({.min_version = GetFirstVersion(min_tick), .timeout = timeout});
       if (!is_complete) {
@@ -128,27 +124,50 @@ class SnapshotDriver {
   }
 
  private:
+  // Returns how many live nodes precede this one as drivers, but at most 2.
+  int CountPrecedingDrivers() const {
+    const auto get_rank = [this](NodeId id, const cluster::NodeRecord& node) {
+      return std::pair(node.is_ephemeral && map_.feature_level >= kPermanentDriverFeatureLevel, id);
+    };
+    const NodeId own_id = membership_.GetNodeId();
+    const auto own_node = map_.nodes.find(own_id);
+    if (own_node == map_.nodes.end() || own_node->second.incarnation == 0) return 2;
+    const auto own_rank = get_rank(own_id, own_node->second);
+    int count = 0;
+    for (const auto& [id, node] : map_.nodes) {
+      if (node.incarnation != 0 && get_rank(id, node) < own_rank && ++count == 2) break;
+    }
+    return count;
+  }
+
   Task<> WaitUntilDriver() {
-    const auto is_live = [](const auto& entry) { return entry.second.incarnation != 0; };
-    while (std::ranges::find_if(map_.nodes, is_live)->first != membership_.GetNodeId()) {
-      co_await membership_.GetChangeCondition().Wait();
+    while (CountPrecedingDrivers() > 0) co_await membership_.GetChangeCondition().Wait();
+  }
+
+  // Writers wait during kStarting. The driver's successor ends that phase too, so that the failure
+  // of the driver does not add a second barrier to their wait.
+  std::optional<cluster::EndSnapshotPhase> SelectPhaseEnd() const {
+    for (const SnapshotPhase phase :
+         {SnapshotPhase::kStarting, SnapshotPhase::kSettling, SnapshotPhase::kPreparing}) {
+      const SnapshotRecord* const record = map_.snapshots.FindInPhase(phase);
+      if (record == nullptr) continue;
+      if (CountPrecedingDrivers() > (phase == SnapshotPhase::kStarting ? 1 : 0)) break;
+      return cluster::EndSnapshotPhase{record->id, phase};
+    }
+    return std::nullopt;
+  }
+
+  Task<> WaitUntilSuperseded(cluster::EndSnapshotPhase change) {
+    for (;; co_await membership_.GetChangeCondition().Wait()) {
+      const std::optional<cluster::EndSnapshotPhase> selected = SelectPhaseEnd();
+      if (!selected || selected->id != change.id || selected->phase != change.phase) co_return;
     }
   }
 
-  // A node that joins later starts with the current map, and one that is fenced has no lease.
-  Task<Result<>> RunBarrier(SnapshotPhase phase) {
-    std::vector<rpc::ResponseTask<SnapshotBarrierRequest>> calls;
-    for (const auto& [incarnation, record] : map_.incarnations) {
-      if (record.state == cluster::IncarnationState::kLive) {
-        calls.push_back(membership_.Call(record.node, SnapshotBarrierRequest{phase},
-                                         {rpc::Channel::kForeground, kBarrierTimeout}));
-      } else if (!record.IsReplayed() && RequiresHomeWrites(phase)) {
-        co_return MakeError(ErrorCode::kUnavailable, "the log of node {} is not replayed",
-                            record.node);
-      }
-    }
-    CO_TRY(co_await WhenAllSucceed(std::move(calls)));
-    co_return {};
+  Task<> RunPhaseBarrier(SnapshotPhase phase) {
+    cluster::BarrierState barrier(map_, RequiresHomeWrites(phase) ? cluster::EndState::kReplayed
+                                                                  : cluster::EndState::kFenced);
+    co_await cluster::RunBarrier(membership_, barrier, SnapshotBarrierRequest{phase});
   }
 
   // Each node cleans one of its groups at a time. Returns CleanedPage::is_complete.

@@ -1,5 +1,5 @@
-// Takes snapshots through their phases, and follows the schedule. The live node with the lowest id
-// does that. Each step may be repeated, also by two nodes at once.
+// Takes snapshots through their phases, and follows the schedule. The live permanent node with the
+// lowest id does that. Each step may be repeated, also by two nodes at once.
 #pragma once
 
 #include "fs/session.h"

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "block/block_disk.h"
+#include "cluster/barrier.h"
 #include "cluster/edits/write_sets.h"
 #include "runtime/combinators.h"
 
@@ -133,22 +134,13 @@ Task<Result<SpaceSurvey>> SpaceSurveyor::RunRound(SurveyDepth depth) {
 Task<Result<std::vector<PromisedSpace>>> SpaceSurveyor::CollectEphemeralPromises(
     SurveyDepth depth) {
   const cluster::ClusterMap& map = membership_.GetMap();
-  std::vector<std::pair<Incarnation, std::shared_ptr<Event>>> calls;
-  for (const auto& [id, node] : map.nodes) {
-    if (node.incarnation != 0 && node.is_ephemeral) {
-      calls.emplace_back(node.incarnation, std::make_shared<Event>());
-    }
-  }
-  for (const auto& [incarnation, done] : calls) {
-    membership_.GetScope().Spawn(UpdateEphemeralPromise(incarnation, depth, done));
-  }
-  const auto wait_for_calls = [&calls]() -> Task<> {
-    for (const auto& [incarnation, done] : calls) co_await done->Wait();
-  };
+  // An answer after the timeout counts for the next survey.
+  const auto done = std::make_shared<Event>();
+  membership_.GetScope().Spawn(UpdateEphemeralPromises(depth, done));
   if (depth > SurveyDepth::kMeasure) {
-    co_await wait_for_calls();
-  } else if (!calls.empty()) {
-    co_await RunWithTimeout(wait_for_calls(), kEphemeralAnswerTimeout);
+    co_await done->Wait();
+  } else if (!done->IsSet()) {
+    co_await RunWithTimeout(done->Wait(), kEphemeralAnswerTimeout);
   }
   std::erase_if(ephemeral_promises_,
                 [&map](const auto& entry) { return !map.IsLive(entry.first); });
@@ -156,15 +148,14 @@ Task<Result<std::vector<PromisedSpace>>> SpaceSurveyor::CollectEphemeralPromises
   co_return std::vector(promises.begin(), promises.end());
 }
 
-Task<> SpaceSurveyor::UpdateEphemeralPromise(Incarnation incarnation, SurveyDepth depth,
-                                             std::shared_ptr<Event> done) {
-  const cluster::ClusterMap& map = membership_.GetMap();
-  for (; map.IsLive(incarnation); co_await Sleep(kRetryDelay)) {
-    const Result<PromisedSpace> promised = co_await membership_.Call(
-        map.incarnations.at(incarnation).node, ReportPromisesRequest{depth});
-    if (promised) ephemeral_promises_[incarnation] = *promised;
-    if (promised || depth == SurveyDepth::kMeasure) break;
-  }
+Task<> SpaceSurveyor::UpdateEphemeralPromises(SurveyDepth depth, std::shared_ptr<Event> done) {
+  cluster::BarrierState barrier(membership_.GetMap(), cluster::EndState::kFenced,
+                                &cluster::NodeRecord::is_ephemeral);
+  co_await cluster::RunBarrier(membership_, barrier, ReportPromisesRequest{depth},
+                               rpc::Channel::kForeground,
+                               [this](Incarnation incarnation, const PromisedSpace& promised) {
+                                 ephemeral_promises_[incarnation] = promised;
+                               });
   done->Set();
 }
 

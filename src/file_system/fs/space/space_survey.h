@@ -70,8 +70,7 @@ class SpaceSurveyor {
   Task<Result<SpaceSurvey>> JoinNextRound(SurveyDepth depth);
   Task<Result<SpaceSurvey>> RunRound(SurveyDepth depth);
   Task<Result<std::vector<PromisedSpace>>> CollectEphemeralPromises(SurveyDepth depth);
-  Task<> UpdateEphemeralPromise(Incarnation incarnation, SurveyDepth depth,
-                                std::shared_ptr<Event> done);
+  Task<> UpdateEphemeralPromises(SurveyDepth depth, std::shared_ptr<Event> done);
   Task<Result<PromisedSpace>> ReportPromises(SurveyDepth depth);
   Task<Result<std::vector<DiskUsage>>> MeasureDisks(SurveyDepth depth);
 
