@@ -59,6 +59,63 @@ def test_handle_of_no_inode_is_stale(directories, node_id):
     assert get_errno(read_by_handle, directories[0], handle, os.fstat) == errno.ESTALE
 
 
+def read_contents(descriptor):
+    return os.read(descriptor, 100)
+
+
+def test_handle_from_before_restore_opens_no_other_file(create_cluster):
+    cluster = create_cluster(3)
+    nodes, mount = (0, 1, 2), cluster.mounts[0]
+    cluster.kill_nodes(*nodes)
+    for index in nodes:
+        cluster.back_up_node(index)
+
+    def write_frames(prefix):
+        paths = [mount / f"{prefix}{index}" for index in range(200)]
+        for path in paths:
+            path.write_text(path.name)
+        return paths
+
+    cluster.start()
+    lost_handles = [get_handle(path) for path in write_frames("lost")]
+    cluster.erase_nodes(*nodes)
+    for index in nodes:
+        cluster.restore_node(index)
+    cluster.start()
+    assert get_errno(read_by_handle, mount, lost_handles[0], os.fstat) == errno.ESTALE
+    write_frames("new")
+    for handle in lost_handles:
+        assert get_errno(read_by_handle, mount, handle, os.fstat) == errno.ESTALE
+
+
+@pytest.mark.parametrize("event", ["restart", "crash", "stop"])
+def test_generation_of_handles_outlasts_node_process(create_cluster, event):
+    cluster = create_cluster(3, settings={"crash_timeout_seconds": 600})
+    peer, _, mount = cluster.mounts
+    cluster.kill_nodes(0, 1, 2)
+    run_wutong("umount", mount)
+    cluster.start()
+    (peer / "log").write_bytes(b"old")
+    handle = get_handle(mount / "log")
+    assert struct.unpack_from(HANDLE_FORMAT, handle)[-1] != 0
+    with (mount / "log").open("rb") as reader:
+        if event == "restart":
+            cluster.restart_node(2)
+        elif event == "crash":
+            cluster.kill_nodes(2)
+            cluster.start_node(2)
+        with (peer / "log").open("ab") as file:
+            file.write(b"more")
+        # The node opens the kernel's inode by its handle to raise its size.
+        with open(os.memfd_create("copy"), "wb") as copy:
+            assert os.sendfile(copy.fileno(), reader.fileno(), 3, 100) == 4
+    if event == "stop":
+        cluster.stop_node(2)
+        cluster.start_node(2)
+    assert get_handle(mount / "log") == handle
+    assert read_by_handle(mount, handle, read_contents) == b"oldmore"
+
+
 def evict_inodes(mount):
     run_command("mount", "-i", "-o", "remount", mount)
 

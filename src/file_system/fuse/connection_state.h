@@ -20,7 +20,13 @@ struct ConnectionState {
   }
   ConnectionState(const ConnectionState&) = delete;
 
+  void SetHandleGeneration(uint32_t value) {
+    handle_generation.SetValue(value);
+    if (crash_state.memory) crash_state.memory->handle_generation.SetValue(value);
+  }
+
   CrashState crash_state;
+  HandleGeneration handle_generation;
   CachePolicy policy;  // Its `nodes` and `inodes` have the node ids and their lookup counts.
   SharedMemoryFiles shared_memory_files;
   std::map<fs::HandleId, OpenFile> open_files;

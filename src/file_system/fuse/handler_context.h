@@ -41,6 +41,8 @@ struct HandlerContext {
   std::shared_ptr<PendingMountTracker> pending_mounts = std::make_shared<NoPendingMounts>();
   // Stores the node's fs::HistoryPosition for the process that follows a crash.
   std::function<void()> mirror_position = [] {};
+  // As MountOptions::get_handle_generation.
+  std::function<uint32_t()> get_handle_generation = [] { return 0; };
   int64_t& alias_count = loop.GetMetrics().GetValue("fuse_directory_aliases_total");
   int64_t& retry_count = loop.GetMetrics().GetValue("fuse_rename_retries_total");
 };

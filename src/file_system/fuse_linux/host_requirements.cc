@@ -123,7 +123,8 @@ Result<std::string> CheckTracing() {
 // procfs decodes no handle, so ESTALE shows that the call is permitted.
 Result<std::string> CheckFileHandles() {
   const OwnedDescriptor directory(open(kProcDirectory, O_RDONLY | O_CLOEXEC));
-  if (directory && (OpenByNodeId(directory.Get(), FuseNodeId::kNone, O_PATH) || errno == ESTALE)) {
+  if (directory && (OpenByNodeId(directory.Get(), FuseNodeId::kNone, /*generation=*/0, O_PATH) ||
+                    errno == ESTALE)) {
     return "open_by_handle_at is permitted";
   }
   return real_runtime::MakeErrnoError(kUnmet, "open_by_handle_at failed");

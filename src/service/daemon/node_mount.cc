@@ -157,7 +157,8 @@ fuse::MountOptions NodeMount::MakeOptions(const host::Path& mount_point) const {
           .crash = {std::chrono::seconds(config_.crash_timeout_seconds),
                     fmt::format("{} {}", cluster_id_, config_.allows_other_users),
                     std::bind_front(CreateKeeperSocket, config_.runtime_directory)},
-          .get_position = std::bind_front(&node::Node::GetHistoryPosition, &node_)};
+          .get_position = std::bind_front(&node::Node::GetHistoryPosition, &node_),
+          .get_handle_generation = std::bind_front(&node::Node::GetHandleGeneration, &node_)};
 }
 
 Result<> NodeMount::ContinueMount(const fuse::SavedMount& saved) {

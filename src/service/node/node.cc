@@ -136,6 +136,12 @@ fs::HistoryPosition Node::GetHistoryPosition() const {
   return MakeHistoryPosition(membership.GetMap(), membership.GetTick());
 }
 
+uint32_t Node::GetHandleGeneration() const {
+  if (!incarnation_) return previous_handle_generation_;
+  const auto& groups = incarnation_->membership->GetMap().groups;
+  return groups.empty() ? 0 : groups.front().handle_generation;
+}
+
 Task<Result<>> Node::Synchronize(bool is_final) {
   // Before the root directory has answered, nothing can have been written.
   if (!is_ready_) co_return {};
@@ -232,6 +238,7 @@ Task<Result<>> Node::Run() {
     co_await incarnation_->membership->GetFencedEvent().Wait();
     previous_map_ = std::make_shared<cluster::ClusterMap>(incarnation_->membership->GetMap());
     previous_position_ = GetHistoryPosition();
+    previous_handle_generation_ = GetHandleGeneration();
     is_sealing_ = true;
     EndIncarnation();
     co_await RunWithTimeout(disk_manager_.GetDisks().SaveSeals(environment_.map_storage),

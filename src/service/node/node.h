@@ -91,6 +91,8 @@ class Node {
   void ContinueHistory(fs::HistoryPosition position);
   // Until the first join, this returns the argument of ContinueHistory.
   fs::HistoryPosition GetHistoryPosition() const;
+  // That of the latest map; see cluster::GroupRecord. Call it after the root directory was read.
+  uint32_t GetHandleGeneration() const;
   // Makes all buffered data durable. Stalls through faults. See NodeFileSystem::Synchronize.
   Task<Result<>> Synchronize(bool is_final = false);
   // For a disconnected mount: also waits for its closes, and fails if one of them drops writes.
@@ -171,6 +173,7 @@ class Node {
   std::shared_ptr<const cluster::ClusterMap>
       previous_map_;  // From a fence until the next join starts.
   fs::HistoryPosition previous_position_;
+  uint32_t previous_handle_generation_ = 0;
   bool continues_history_ = false;
   bool is_ready_ = false;
   int departure_count_ = 0;  // Those that are requested or granted.

@@ -383,23 +383,29 @@ TEST(RestoredSnapshotTest, InodeNumbersOfLastSecondsAreNotIssuedAgain) {
 }
 
 // An NFS client may have kept file handles, which hold only the inode's number.
-TEST(RestoredSnapshotTest, InodeNumbersAfterAnEarlierStartAreNotIssuedAgain) {
+// Each start from one backup issues the same inode numbers.
+TEST(RestoredSnapshotTest, EachStartFromOneBackupHasAnotherHandleGeneration) {
   BackupFarm farm(1);
   farm.TakeSnapshots();
-  const auto restore_and_write = [&farm] {
+  farm.KillNode(kWorkstation);
+  std::set<uint32_t> generations{farm.GetNode(0)->GetHandleGeneration()};
+  for (int i = 0; i < 4; ++i) {
     farm.RestoreServers(kServerCount);
     farm.StartServers();
-    farm.RunFor(1min);
-    std::set<fs::InodeNumber> inodes;  // Enough for each node to use all its groups.
-    for (int i = 0; i < 70; ++i) inodes.merge(farm.WriteFiles(fmt::format("{}.", i), kServerCount));
-    return inodes;
-  };
-  farm.KillNode(kWorkstation);
-  const std::set<fs::InodeNumber> lost_inodes = restore_and_write();
-  const auto reused_count = std::ranges::count_if(
-      restore_and_write(), [&](fs::InodeNumber inode) { return lost_inodes.contains(inode); });
-  // An open bug: both starts skip the same amount.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reused_count, 0), "reused_count");
+    ASSERT_TRUE(farm.WaitUntil([&] { return farm.GetNode(i % kServerCount)->IsReady(); }));
+    EXPECT_TRUE(generations.insert(farm.GetNode(i % kServerCount)->GetHandleGeneration()).second);
+    farm.WriteFiles("frame", kServerCount);
+  }
+}
+
+TEST(RestoredSnapshotTest, FailureOfOneNodeKeepsHandleGeneration) {
+  BackupFarm farm(1);
+  for (size_t index = 0; index < kServerCount; ++index) {
+    farm.KillNode(index, /*is_power_loss=*/true);
+    farm.StartNode(index);
+    ASSERT_TRUE(farm.WaitUntilHealthy(15min));
+    EXPECT_EQ(farm.GetNode(index)->GetHandleGeneration(), 0);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RestoredBackupTest, testing::Range<uint64_t>(1, 3));

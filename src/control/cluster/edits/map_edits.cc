@@ -19,6 +19,14 @@ namespace {
 // Bounds NodeRecord::last_sequences if a process keeps awaiting its first incarnation.
 constexpr size_t kMaxLastSequenceCount = 1024;
 
+// Two starts from one backup have different terms, whose ids are random. Release 0.3.0 could not
+// continue a mount whose generation is not 0.
+void RenewHandleGeneration(ClusterMap& map) {
+  constexpr uint32_t kMinFeatureLevel = 4;
+  if (map.feature_level < kMinFeatureLevel || map.lineage.empty()) return;
+  map.groups.front().handle_generation = (map.lineage.back().term_id >> 32) + map.epoch;
+}
+
 Result<NodeId> AllocateNodeId(const ClusterMap& map) {
   NodeId id = 0;
   for (const auto& [used_id, node] : map.nodes) {
@@ -96,7 +104,11 @@ struct MapChangeEditor {
   Result<> operator()(const MarkMerged& change) const {
     return EditGroups(
         change.groups, [this](GroupRecord& group, DiskId disk, Epoch merge_epoch, Epoch epoch) {
+          const uint32_t merge_count = group.merge_count;
           CompleteMerge(group, map.incarnations.at(sender).node, disk, merge_epoch, epoch);
+          if (&group == &map.groups.front() && group.merge_count != merge_count) {
+            RenewHandleGeneration(map);
+          }
         });
   }
   Result<> operator()(const MarkRecentWritesCopied& change) const {

@@ -19,6 +19,10 @@ Task<Result<>> ResolveFileHandle(HandlerContext& context, WorkingDirectories& di
       NodeIdTable::IsAlias(request.node)) {
     co_return MakePosixError(ESTALE);
   }
+  // Every other first entry of a connection is in the root directory. See get_handle_generation.
+  if (!context.state.handle_generation.GetValue()) {
+    CO_TRY(co_await context.file_system.GetAttributes(fs::kRootInode));
+  }
   fs::Attributes attributes =
       CO_TRY(co_await context.file_system.Lookup(request.inode, key.name)).attributes;
   const bool is_directory = S_ISDIR(attributes.status.mode);

@@ -95,6 +95,10 @@ bool SendEntry(HandlerContext& context, Request& request, const EntryReply& entr
   if (entry.record) {
     context.mirror_position();  // A cluster that is restored to before it may reuse this number.
     reply.nodeid = std::to_underlying(entry.record->GetNode());
+    if (!context.state.handle_generation.GetValue()) {
+      context.state.SetHandleGeneration(context.get_handle_generation());
+    }
+    reply.generation = context.state.handle_generation.GetForNode(entry.record->GetNode());
     ++entry.record->lookup_count;
     if (S_ISFIFO(entry.attributes.status.mode)) {
       context.unlinked_inodes.RecordFifoLookup(entry.record->GetNode());

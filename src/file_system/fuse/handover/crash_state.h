@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "fs/restart/history_position.h"
+#include "fuse/handover/handle_generation.h"
 #include "fuse/handover/shared_table.h"
 #include "fuse/policy/kernel_types.h"
 
@@ -128,6 +129,7 @@ struct CrashMemory {
   fs::HandleId last_handle;
   fs::HistoryPosition position;  // As in SavedMount.
   Incarnation incarnation;       // As of the latest open or change of a file.
+  HandleGeneration handle_generation;
   SharedSlots<RequestRecord> requests;
   SharedSlots<HandleRecord> handles;
   SharedSlots<FlushedFileRecord> flushed_files;  // A missing record only fails the file's writers.

@@ -83,12 +83,14 @@ Result<real_runtime::OwnedDescriptor> CloneDevice(int fd) {
   return clone;
 }
 
-real_runtime::OwnedDescriptor OpenByNodeId(int mount_fd, FuseNodeId node, int flags) {
+real_runtime::OwnedDescriptor OpenByNodeId(int mount_fd, FuseNodeId node, uint32_t generation,
+                                           int flags) {
   constexpr int kFuseHandleType = 0x81;
   const uint64_t id = std::to_underlying(node);
   // A struct file_handle with the two halves of the node id, and the generation.
   std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t), kFuseHandleType,
-                                    static_cast<uint32_t>(id >> 32), static_cast<uint32_t>(id), 0};
+                                    static_cast<uint32_t>(id >> 32), static_cast<uint32_t>(id),
+                                    generation};
   return real_runtime::OwnedDescriptor(open_by_handle_at(
       mount_fd, reinterpret_cast<file_handle*>(handle.data()), flags | O_CLOEXEC));
 }

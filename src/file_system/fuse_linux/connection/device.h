@@ -34,7 +34,8 @@ bool InvalidateInode(int fd, FuseNodeId node, int64_t offset = -1, int64_t size 
 // Returns a non-blocking descriptor of the same connection, with its own requests in progress.
 Result<real_runtime::OwnedDescriptor> CloneDevice(int fd);
 // Needs CAP_DAC_READ_SEARCH. Fails with ESTALE in errno if the kernel does not have the inode.
-real_runtime::OwnedDescriptor OpenByNodeId(int mount_fd, FuseNodeId node, int flags);
+real_runtime::OwnedDescriptor OpenByNodeId(int mount_fd, FuseNodeId node, uint32_t generation,
+                                           int flags);
 
 // Reads the requests of a mounted FUSE connection. Does not own `fd`.
 class Device {

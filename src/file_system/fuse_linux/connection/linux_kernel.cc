@@ -39,8 +39,8 @@ Result<> EnterMount(const std::filesystem::path& mount_point, std::string_view m
 
 // Returns an O_PATH descriptor, or an invalid one if the kernel does not have the inode. Unlike a
 // path walk, this takes no lock that a waiting caller can hold.
-Result<real_runtime::OwnedDescriptor> OpenInWorkingMount(FuseNodeId node) {
-  real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, O_PATH);
+Result<real_runtime::OwnedDescriptor> OpenInWorkingMount(FuseNodeId node, uint32_t generation) {
+  real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, generation, O_PATH);
   if (file || errno == ESTALE) return file;
   return real_runtime::MakeErrnoError(ErrorCode::kIo, "open_by_handle_at failed");
 }
@@ -117,7 +117,7 @@ Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Connection& connection,
   kernel->mount_device_ = std::move(mount_device);
   kernel->mapped_files_ = std::make_unique<MappedFileDescriptors>(
       connection.GetLoop(), kernel->mount_point_, ParseDeviceNumber(kernel->mount_device_),
-      kernel->cloned_fd_.Get());
+      kernel->cloned_fd_.Get(), connection.GetState().handle_generation);
   kernel->guard_ = TRY(TimeoutGuard::Create());
   kernel->watchdog_ =
       TRY(Watchdog::Start(device.GetDescriptor(), kernel->mount_device_, predecessor));
@@ -222,7 +222,7 @@ Task<> LinuxKernel::ExpireEntries(FuseNodeId directory, std::vector<std::string>
 Result<real_runtime::OwnedDescriptor> LinuxKernel::OpenNode(FuseNodeId node) const {
   const absl::Cleanup leave_mount = [] { CHECK(chdir("/") == 0); };
   TRY(EnterMount(mount_point_, mount_device_, cloned_fd_.Get()));
-  return OpenInWorkingMount(node);
+  return OpenInWorkingMount(node, connection_.GetState().handle_generation.GetForNode(node));
 }
 
 Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(RefreshTarget target) {

@@ -47,9 +47,10 @@ int CopyMount(const std::filesystem::path& mount_point, uint64_t device, int dev
 }
 
 // Returns -1 on failure, or nullopt while the break of a lease on the file is in progress.
-std::optional<int> OpenWithoutAccess(int mount_fd, FuseNodeId node) {
+std::optional<int> OpenWithoutAccess(int mount_fd, FuseNodeId node, uint32_t generation) {
   if (fchdir(mount_fd) != 0) return -1;
-  real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, O_ACCMODE | O_NONBLOCK);
+  real_runtime::OwnedDescriptor file =
+      OpenByNodeId(AT_FDCWD, node, generation, O_ACCMODE | O_NONBLOCK);
   const bool has_lease = !file && errno == EWOULDBLOCK;
   CHECK(chdir("/") == 0);
   if (has_lease) return std::nullopt;
@@ -59,8 +60,13 @@ std::optional<int> OpenWithoutAccess(int mount_fd, FuseNodeId node) {
 }  // namespace
 
 MappedFileDescriptors::MappedFileDescriptors(EventLoop& loop, std::filesystem::path mount_point,
-                                             uint64_t device, int device_fd)
-    : mount_point_(std::move(mount_point)), device_(device), device_fd_(device_fd), tasks_(loop) {
+                                             uint64_t device, int device_fd,
+                                             const HandleGeneration& generation)
+    : mount_point_(std::move(mount_point)),
+      device_(device),
+      device_fd_(device_fd),
+      generation_(generation),
+      tasks_(loop) {
   workers_.ShareDescriptorTable({kLockingWriteBacks, kOtherWriteBacks, kOpens});
 }
 
@@ -128,8 +134,9 @@ Task<> MappedFileDescriptors::MaintainDescriptor(FuseNodeId node, std::shared_pt
     // Without the descriptor, a write-back would drop the pages, even those of a direct read.
     std::optional<int> fd;
     while (true) {
-      fd = co_await workers_.RunFunction(kOpens, std::optional(-1),
-                                         std::bind_front(OpenWithoutAccess, mount_fd_, node));
+      fd = co_await workers_.RunFunction(
+          kOpens, std::optional(-1),
+          std::bind_front(OpenWithoutAccess, mount_fd_, node, generation_.GetForNode(node)));
       if (fd || file->handle_count == 0) break;
       co_await Sleep(kLeasePollInterval);
     }

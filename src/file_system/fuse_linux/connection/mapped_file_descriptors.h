@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 
+#include "fuse/handover/handle_generation.h"
 #include "fuse/policy/kernel_types.h"
 #include "fuse_linux/connection/worker_pool.h"
 #include "runtime/task_scope.h"
@@ -18,7 +19,7 @@ class MappedFileDescriptors {
  public:
   // `device` is the st_dev of the mount, and `device_fd` a descriptor of its connection.
   MappedFileDescriptors(EventLoop& loop, std::filesystem::path mount_point, uint64_t device,
-                        int device_fd);
+                        int device_fd, const HandleGeneration& generation);
 
   void AddMappableHandle(FuseNodeId node);
   void RemoveMappableHandle(FuseNodeId node);
@@ -47,6 +48,7 @@ class MappedFileDescriptors {
   const std::filesystem::path mount_point_;
   const uint64_t device_;
   const int device_fd_;
+  const HandleGeneration& generation_;
   std::map<FuseNodeId, std::shared_ptr<File>> files_;
   // A detached copy of the mount, so that the descriptors do not keep the mount busy. Like those,
   // it is in the descriptor table of `workers_`.

@@ -48,6 +48,7 @@ struct MountParts {
   NestedMountRecord nested_mounts;
   std::filesystem::path lock_name_path;
   std::function<fs::HistoryPosition()> get_position;
+  std::function<uint32_t()> get_handle_generation;
 };
 
 // The node's previous process, whose connection continues.
@@ -73,7 +74,11 @@ class MountHandlers final : public MessageHandlers {
                                                 get_position = parts.get_position] {
       if (state.memory) state.memory->position = get_position();
     };
+    dispatcher_.GetContext().get_handle_generation = parts.get_handle_generation;
     const SavedMount* const saved = predecessor.saved;
+    if (saved != nullptr && saved->handle_generation) {
+      parts.connection->GetState().SetHandleGeneration(*saved->handle_generation);
+    }
     // A node must also start while its runtime directory is full.
     if (auto memory = MapLockNameFile(parts.lock_name_path)) {
       GetLockNames().AttachMemory(*std::move(memory), saved == nullptr);
@@ -302,14 +307,16 @@ class FuseMount final : public Mount {
     parts_.kernel->GetWriteBackWorkers().Stop();
     parts_.kernel->GetWorkers().Stop();
     const uint64_t device = parts_.device_number;
-    SavedMount saved{.mount_point = parts_.mount_point,
-                     .device_number = fmt::format("{}:{}", major(device), minor(device)),
-                     .device_fd = parts_.connection->ReleaseDescriptor(),
-                     .protocol = parts_.connection->GetDevice().GetProtocol(),
-                     .watchdog = parts_.kernel->GetWatchdog().ReleaseProcess(),
-                     .sentinel = handlers_.GetSyncCalls().GetSentinel().SaveState(),
-                     .handlers = handlers_.GetDispatcher().SaveState(),
-                     .position = parts_.get_position()};
+    SavedMount saved{
+        .mount_point = parts_.mount_point,
+        .device_number = fmt::format("{}:{}", major(device), minor(device)),
+        .device_fd = parts_.connection->ReleaseDescriptor(),
+        .protocol = parts_.connection->GetDevice().GetProtocol(),
+        .watchdog = parts_.kernel->GetWatchdog().ReleaseProcess(),
+        .sentinel = handlers_.GetSyncCalls().GetSentinel().SaveState(),
+        .handlers = handlers_.GetDispatcher().SaveState(),
+        .position = parts_.get_position(),
+        .handle_generation = parts_.connection->GetState().handle_generation.GetValue()};
     for (const DeviceMessage& message : handlers_.GetDrain().TakeDeferredMessages()) {
       saved.requests.push_back(SaveRequest(message));
     }
@@ -434,7 +441,8 @@ Result<std::unique_ptr<Mount>> ContinueConnection(real_runtime::RealEventLoop& l
                    .pending_mounts = std::make_shared<PendingMounts>(options.pending_mount_path),
                    .nested_mounts = {saved.mount_point, options.nested_mount_path},
                    .lock_name_path = options.lock_name_path,
-                   .get_position = options.get_position};
+                   .get_position = options.get_position,
+                   .get_handle_generation = options.get_handle_generation};
   parts.connection->GetDevice().SetProtocol(saved.protocol);
   parts.kernel = TRY(LinuxKernel::Create(*parts.connection, saved.mount_point, saved.device_number,
                                          &saved.watchdog));
@@ -481,7 +489,7 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
       MountParts{std::move(connection), std::move(kernel), std::move(processes), options.statistics,
                  std::move(lock_holder_file), ParseDeviceNumber(mount_device), path,
                  RestoreMountViews(path, mount, pending_mounts), pending_mounts, nested_mounts,
-                 options.lock_name_path, options.get_position});
+                 options.lock_name_path, options.get_position, options.get_handle_generation});
 }
 
 Result<std::unique_ptr<Mount>> ContinueMount(real_runtime::RealEventLoop& loop,

@@ -43,6 +43,9 @@ struct MountOptions {
   CrashOptions crash;
   // Tells the next process in which history of the cluster the kernel's inodes are valid.
   std::function<fs::HistoryPosition()> get_position = [] { return fs::HistoryPosition(); };
+  // Returns the cluster's current value for HandleGeneration. It is called only after the root
+  // directory has been read, which after a restore needs the merge that replaces the value.
+  std::function<uint32_t()> get_handle_generation = [] { return 0; };
 };
 
 // A mounted file system of type "fuse.wutong". Use it on the loop's thread. Destruction

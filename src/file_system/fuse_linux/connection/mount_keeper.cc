@@ -347,6 +347,7 @@ CrashedMount MountKeeper::MakeCrashedMount() const {
   crashed.mount.device_fd = descriptors_.node_device;
   crashed.mount.watchdog = descriptors_.watchdog;
   crashed.mount.position = memory_.position;
+  crashed.mount.handle_generation = memory_.handle_generation.GetValue();
   crashed.mount.handlers = RecoverHandlers(memory_, unanswered_uniques_);
   // A writer that has closed its descriptor meanwhile may have been killed.
   for (SavedOpenFile& file : crashed.mount.handlers.open_files) {

@@ -46,6 +46,7 @@ struct SavedMount {
   std::vector<SavedRequest> requests;
   bool stores_lock_names = false;  // For a crash: the program uses a LockNameMemory.
   fs::HistoryPosition position;    // The latest result of MountOptions::get_position.
+  std::optional<uint32_t> handle_generation = 0;  // Unset until the connection's first entry.
 
   std::vector<int> ListDescriptors() const {
     return {device_fd, watchdog.exit_state_fd, watchdog.aborter_pipe_fd};
