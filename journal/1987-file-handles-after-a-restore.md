@@ -1,10 +1,10 @@
-# After a restore of the whole cluster, old file handles open other files (open)
+# After a restore of the whole cluster, old file handles open other files
 
 **Found by** an independent, model-run test of the runbook: appends through 40 of 40 handles changed unrelated frames.
 
 **Cause.** A handle holds only the inode's number. Counters skip a fixed amount after each merge. If the cluster was started once after its backup, the restored cluster skips the same amount, and issues the same numbers.
 
-**Not fixed.** I worked these options through against the code, and built none.
+**Options.** I worked these through against the code, and built none. [Entry 2220](2220-generation-of-file-handles.md) has the fix.
 
 | Option | Obstacle |
 | --- | --- |
