@@ -55,7 +55,6 @@ A stop without a controller waits 10 s instead of 2.5 s or none, because a failo
 ## Not built
 
 - A stop exits with 0 if a peer fails between its grant and its fence, and the copy outlasts `stop_timeout_seconds`. The design returns the count of unavailable groups with `LeaveRequest`'s response.
-- If a peer fails just as a node leaves for its restart, the merge waits 30 s for that peer, which outlasts the reservation. It need not wait if a returned disk was complete in the last write set and left in order,
-  and its timer should survive a rejoin. `IsLost` and `IsUnverified` would still apply.
+- If a peer fails just as a node without open files leaves for its restart, the merge still waits 30 s for that peer.
 - `ReclaimFiles` could wait only for the locked files, and pin the others in the background under a reservation that lists only them. That needs `EndRestartReservation::remaining_inodes`.
 - An [eviction](2010-relayed-calls.md#eviction) should use the gate too.

@@ -71,6 +71,9 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
   SavedFiles SaveFiles() override { return runner_.FindHandover()->SaveFiles(); }
   void RestoreFiles(SavedFiles saved) override { runner_.RestoreFiles(std::move(saved)); }
+  std::vector<std::string> ListUnreclaimedLockPaths() const override {
+    return runner_.GetUnreclaimedLockPaths();
+  }
 
   Task<Result<InterruptedWritesPage>> ListInterruptedWrites(InterruptedWritesQuery query) override {
     return runner_.Run<InterruptedWritesPage>(

@@ -77,6 +77,8 @@ class NodeFileSystem : public FileSystem {
   // In the next process, before the first Attach. If the reservation expires before the node has
   // joined, that counts as a fence.
   virtual void RestoreFiles(SavedFiles saved) = 0;
+  // The files whose locks the restart has not taken over. Once calls are served, those are lost.
+  virtual std::vector<std::string> ListUnreclaimedLockPaths() const = 0;
   // Lists the files that have a stored change, and whose writers ended without a successful close.
   // They may be incomplete. Omits those that have been deleted since.
   virtual Task<Result<InterruptedWritesPage>> ListInterruptedWrites(

@@ -21,15 +21,6 @@ Task<> FlushAllFiles(Session& session) {
   std::ignore = co_await session.write_back.FlushAll(FlushKind::kInternal);
 }
 
-// Whether the expiry of the reservation would lose a lock. That of a writer is only taken again.
-bool HasRequestedLocks(const std::vector<file_lock::SavedLocks>& files) {
-  return std::ranges::any_of(files, [](const file_lock::SavedLocks& file) {
-    return std::ranges::any_of(file.locks, [](const file_lock::SavedLocks::Lock& lock) {
-      return lock.range.first != file_lock::kWriterLockOffset;
-    });
-  });
-}
-
 }  // namespace
 
 void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& blocks,
@@ -112,6 +103,7 @@ void SessionRunner::Detach() {
 void SessionRunner::RestoreFiles(SavedFiles saved) {
   CHECK(!session_ && !outcome_);
   RestoreOpenFiles(open_files_, saved);
+  unreclaimed_lock_paths_ = ListLockedPaths(saved);
   if (saved.incarnation != 0) saved_files_ = std::move(saved);  // A crash reserves nothing.
 }
 
@@ -126,7 +118,10 @@ std::span<const file_lock::SavedLocks::Lock> SessionRunner::FindSavedLocks(
 // A peer may have taken a file lock after the reservation's expiry. The fence fails its holders.
 Task<> SessionRunner::ReclaimSavedFiles(Incarnation incarnation) {
   const bool has_file_locks = HasRequestedLocks(file_locks_->SaveLocks());
-  if (co_await ReclaimFiles(*session_, incarnation) || !has_file_locks) co_return;
+  if (co_await ReclaimFiles(*session_, incarnation) || !has_file_locks) {
+    unreclaimed_lock_paths_.clear();
+    co_return;
+  }
   Log(LogLevel::kError, "the restart has taken too long, so this node's file locks are lost");
   co_await session_->membership.Leave(/*waits_for_replicas=*/false);
   co_await std::suspend_always();

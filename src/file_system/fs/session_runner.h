@@ -33,6 +33,9 @@ class SessionRunner : private lock::LockOwner {
   void RestoreFiles(SavedFiles saved);
   // The file locks from RestoreFiles, until the first session has taken them over.
   std::span<const file_lock::SavedLocks::Lock> FindSavedLocks(InodeNumber inode) const;
+  const std::vector<std::string>& GetUnreclaimedLockPaths() const {
+    return unreclaimed_lock_paths_;
+  }
   // Null unless the session is ready.
   FileHandover* FindHandover() { return is_ready_ ? handover_.get() : nullptr; }
 
@@ -150,6 +153,7 @@ class SessionRunner : private lock::LockOwner {
   std::unique_ptr<OrphanReclaimer> reclaimer_;
   std::unique_ptr<FileHandover> handover_;
   std::optional<SavedFiles> saved_files_;  // Until the first session starts.
+  std::vector<std::string> unreclaimed_lock_paths_;
   std::shared_ptr<Outcome> outcome_;  // Of the latest incarnation whose log open files depend on.
   bool is_ready_ = false;
   Condition became_ready_;

@@ -36,7 +36,11 @@ AdminCommands Restarter::MakeCommands() {
   const auto get_run_id = [](Restarter* self, monitor::Json) -> Task<Result<monitor::Json>> {
     co_return monitor::Json(self->run_id_);
   };
-  return {{"restart", {.handler = std::bind_front(&Restarter::HandleRestart, this)}},
+  const auto list_lost_locks = [](Restarter* self, monitor::Json) -> Task<Result<monitor::Json>> {
+    co_return monitor::Json(self->node_.GetFileSystem().ListUnreclaimedLockPaths());
+  };
+  return {{"lost-locks", {.handler = std::bind_front(list_lost_locks, this)}},
+          {"restart", {.handler = std::bind_front(&Restarter::HandleRestart, this)}},
           {"run-id", {.is_read_only = true, .handler = std::bind_front(get_run_id, this)}}};
 }
 

@@ -30,6 +30,19 @@ class RestartFarm : public TestFarm {
                         GetFileSystem(kRestarting).SetFileLock({kExclusive, 1, handle}, nullptr)));
   }
 
+  // Opens a new file whose inode has these replicas.
+  void OpenFileWithReplicas(const std::vector<size_t>& indexes) {
+    for (size_t count = 0; count < 5000; ++count) {
+      const std::string path = fmt::format("/asset{}", count);
+      Call(indexes[count % indexes.size()], &PathClient::WriteFile, path, "contents");
+      const auto inode = Call(kRestarting, &PathClient::GetAttributes, path).inode;
+      if (!std::ranges::is_permutation(ListReplicaIndexes(GetGroupId(inode)), indexes)) continue;
+      Call(kRestarting, &PathClient::Open, path, O_RDONLY);
+      return;
+    }
+    ADD_FAILURE() << "no new inode has the expected replicas";
+  }
+
   void StartLockOnPeer(std::optional<int>& posix_errno) {
     const fs::HandleId peer_handle = Call(kPeer, &PathClient::Open, "/file", O_RDONLY);
     GetMachine(kPeer).GetScope().Spawn(StoreErrno(
@@ -72,6 +85,36 @@ TEST(RestartTest, LockIsLostIfReservationExpires) {
   farm.StartNextProcess();
   EXPECT_EQ(GetErrno(farm.TryCall(kRestarting, &PathClient::Write, farm.handle, 0, "new")), EIO);
   EXPECT_EQ(farm.Call(kRestarting, &PathClient::ReadFile, "/file"), "old");
+  EXPECT_EQ(farm.GetFileSystem(kRestarting).ListUnreclaimedLockPaths(),
+            std::vector<std::string>{"/file"});
+}
+
+TEST(RestartTest, LockOutlastsFailureOfOtherReplica) {
+  RestartFarm farm;
+  farm.LockFile();
+  farm.OpenFileWithReplicas({kPeer, kRestarting});
+  farm.EndFirstProcess();
+  farm.KillNode(kPeer, /*is_power_loss=*/true);
+  farm.GetSimulator().RunFor(1s);
+  const Duration start_time = farm.GetSimulator().GetTime();
+  farm.StartNextProcess();
+  farm.Call(kRestarting, &PathClient::Write, farm.handle, 0, "new");
+  EXPECT_LT(farm.GetSimulator().GetTime() - start_time, 6s);
+  EXPECT_TRUE(farm.GetFileSystem(kRestarting).ListUnreclaimedLockPaths().empty());
+}
+
+TEST(RestartTest, OpenFileInUnavailableGroupIsObstacleForLockHolder) {
+  RestartFarm farm;
+  farm.LockFile();
+  farm.OpenFileWithReplicas({2, kPeer});
+  farm.KillNode(2);
+  farm.KillNode(kPeer);
+  farm.GetSimulator().RunFor(5s);
+  const auto get_obstacle = [](node::Node& node) -> Task<std::string> {
+    co_return node.GetFileSystem().AdvanceHandover().value_or("");
+  };
+  EXPECT_TRUE(farm.RunTask(kRestarting, get_obstacle(*farm.GetNode(kRestarting)))
+                  .contains("its group is unavailable"));
 }
 
 TEST(RestartTest, StartWithoutSavedFilesEndsReservation) {

@@ -1,6 +1,7 @@
 #include "cli/node_process.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -93,7 +94,14 @@ Result<> NodeProcess::Restart() const {
     return MakeError(ErrorCode::kIo, "node {:?} has exited during its restart; read its log",
                      config_.name);
   }
-  if (IsReady() && has_ended) return {};
+  if (IsReady() && has_ended) {
+    const std::vector<std::string> paths = TRY(Call("lost-locks", kStartTimeout));
+    if (paths.empty()) return {};
+    return MakeError(ErrorCode::kTimeout,
+                     "node {:?} has restarted too slowly, and has lost the file locks on {:?}; "
+                     "their holders get EIO",
+                     config_.name, fmt::join(paths, ", "));
+  }
   return MakeError(ErrorCode::kTimeout, "node {:?} is restarting, and has not joined yet",
                    config_.name);
 }

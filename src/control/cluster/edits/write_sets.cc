@@ -156,8 +156,14 @@ class WriteSetPlanner {
       }
     }
     if (sources.empty()) return false;
-    if (HasAwaitedMember(group) && !may_skip_absent_members && IsRuleEnabled("merge_waits"))
+    // The file locks of a restarting node would not outlast the wait.
+    const auto has_reservation = [this](DiskId disk) {
+      return map_.nodes.at(ledger_[disk].node).restart.state == RestartReservation::State::kActive;
+    };
+    if (HasAwaitedMember(group) && !may_skip_absent_members && IsRuleEnabled("merge_waits") &&
+        std::ranges::none_of(sources, has_reservation)) {
       return true;
+    }
     for (const DiskId disk : group.assigned_disks) {
       if (sources.erase(disk) > 0) group.merge_disks.push_back(disk);
     }

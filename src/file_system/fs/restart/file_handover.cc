@@ -124,6 +124,16 @@ bool HasFailedWriter(const SavedFile& file) {
   });
 }
 
+// The next process would wait for it until the reservation expires, and then lose every file lock.
+std::shared_ptr<OpenFile> FindFileThatBlocksReclaim(const Session& session) {
+  const cluster::ClusterMap& map = session.membership.GetMap();
+  for (const std::shared_ptr<OpenFile>& file : session.open_files.ListFiles()) {
+    if (map.groups.at(GetGroupId(file->inode)).GetPrimary()) continue;
+    return HasRequestedLocks(session.file_locks.SaveLocks()) ? file : nullptr;
+  }
+  return nullptr;
+}
+
 Task<> RunCounted(Task<> task, std::shared_ptr<size_t> pending_count, Condition& completed) {
   co_await task;
   if (--*pending_count == 0) completed.NotifyAll();
@@ -133,6 +143,10 @@ Task<> RunCounted(Task<> task, std::shared_ptr<size_t> pending_count, Condition&
 
 std::optional<std::string> FileHandover::AdvanceHandover() {
   TaskScope& scope = session_.membership.GetScope();
+  if (const std::shared_ptr<OpenFile> file = FindFileThatBlocksReclaim(session_)) {
+    return fmt::format("{:?} is open and its group is unavailable, so the file locks would be lost",
+                       ConvertToDisplayPath(session_.DescribePath(file->inode)));
+  }
   if (is_flushing_) return "open files are being flushed";
   for (const std::shared_ptr<OpenFile>& file : session_.open_files.ListFiles()) {
     if (IsFlushed(*file)) continue;
@@ -227,6 +241,26 @@ bool FileHandover::IsReserved(const cluster::ReservedFiles& files) const {
   return reservation_mutex_.IsIdle() && announced_files_ == files &&
          HasActiveReservation(membership, membership.GetIncarnation()) &&
          GetOwnReservation(membership).expiry_tick >= membership.GetTick() + kMinRemainingTicks;
+}
+
+bool HasRequestedLocks(std::span<const file_lock::SavedLocks> files) {
+  return std::ranges::any_of(files, [](const file_lock::SavedLocks& file) {
+    return std::ranges::any_of(file.locks, [](const file_lock::SavedLocks::Lock& lock) {
+      return lock.range.first != file_lock::kWriterLockOffset;
+    });
+  });
+}
+
+std::vector<std::string> ListLockedPaths(const SavedFiles& saved) {
+  std::set<InodeNumber> locked_inodes;
+  for (const file_lock::SavedLocks& file : saved.locks) {
+    if (HasRequestedLocks({&file, 1})) locked_inodes.insert(file.inode);
+  }
+  std::vector<std::string> paths;
+  for (const SavedFile& file : saved.files) {
+    if (locked_inodes.contains(file.inode)) paths.emplace_back(ConvertToDisplayPath(file.path));
+  }
+  return paths;
 }
 
 void RestoreOpenFiles(OpenFileTable& table, const SavedFiles& saved) {

@@ -30,6 +30,11 @@ class FileHandover {
   std::optional<cluster::ReservedFiles> announced_files_;  // Every live node has that reservation.
 };
 
+// Whether the expiry of the reservation would lose a lock. That of a writer is only taken again.
+bool HasRequestedLocks(std::span<const file_lock::SavedLocks> files);
+// The display paths of the files that have such a lock.
+std::vector<std::string> ListLockedPaths(const SavedFiles& saved);
+
 // Call it before the first session.
 void RestoreOpenFiles(OpenFileTable& table, const SavedFiles& saved);
 
