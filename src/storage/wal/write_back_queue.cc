@@ -12,6 +12,9 @@ constexpr Duration kBatchInterval = 200ms;
 // with the cluster bounds the calls that such a replica receives (journal/120-burst.md).
 constexpr Duration kWriteBackDelayPerNode = 10ms;
 constexpr Duration kMaxWriteBackDelay = 4s;
+// For a group with a replica on a busy node of a large cluster: its new inodes then cost one call
+// for each checkpoint.
+constexpr uint64_t kMaxLocalSkippedBatchCount = 4;
 constexpr Duration kBatchTimeout = 1s;
 // More than this is worth its own call to each replica.
 constexpr size_t kMaxRelayedBlockCount = 32;
@@ -126,7 +129,10 @@ Task<> WriteBackQueue::RunBatches() {
 uint64_t WriteBackQueue::ChooseSkippedBatchCount(GroupId group) const {
   const cluster::ClusterMap& map = membership_.GetMap();
   const uint64_t max_count = (GetWriteBackDelay(map) / kBatchInterval) - 1;
-  if (!IsDelayedGroup(membership_, group)) return 0;
+  if (!IsDelayedGroup(membership_, group)) {
+    const bool is_busy = piggybacks_.HasRecentCall(membership_.GetLoop().GetTime());
+    return is_busy ? std::min(max_count, kMaxLocalSkippedBatchCount) : 0;
+  }
   return max_count - (membership_.GetLoop().GenerateRandom() % ((max_count / 2) + 1));
 }
 

@@ -28,11 +28,11 @@ struct NamingStyle {
 };
 
 constexpr NamingStyle kNamingStyles[] = {
-    {"Part", "{name}.part", O_EXCL, 9.3, 7.1},
-    {"Mkstemp", "tmp{random}", O_EXCL, 9.3, 7.1},
-    {"HiddenRandom", ".{name}.{random}", O_EXCL, 9.3, 7.1},
-    {"TmpPid", "{name}.tmp.{pid}", 0, 8.3, 5.1},
-    {"NoRename", "{name}", 0, 6.6, 3.6},
+    {"Part", "{name}.part", O_EXCL, 9.0, 7.1},
+    {"Mkstemp", "tmp{random}", O_EXCL, 9.0, 7.1},
+    {"HiddenRandom", ".{name}.{random}", O_EXCL, 9.0, 7.1},
+    {"TmpPid", "{name}.tmp.{pid}", 0, 8.0, 5.1},
+    {"NoRename", "{name}", 0, 6.3, 3.6},
 };
 
 void PrintTo(const NamingStyle& style, std::ostream* stream) { *stream << style.label; }
