@@ -193,6 +193,8 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     const UnreturnedUnlink unlink(is_exchange ? nullptr : target);
     if (S_ISREG(source->inode.status.mode) && request.source_parent == request.target_parent) {
       session.inode_prefetcher.RecordRename(request.source_name, request.target_name);
+    } else if (S_ISREG(source->inode.status.mode)) {
+      session.inode_prefetcher.RecordRenameAcrossDirectories();
     }
     CO_TRY(co_await WaitForCommit<RenameOutcome>(session, pending, sequence, outcome));
     if (const BlockNumber bucket = names.GetEntryBlock(kTarget); bucket != request.target_parent) {
