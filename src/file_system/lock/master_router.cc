@@ -14,8 +14,16 @@ constexpr size_t kMaxLocksPerReport = 8192;
 constexpr int kReaderCreditPerCollection = 32;
 // In a smaller cluster, no primary relays home writes, and most releases share a call anyway.
 constexpr size_t kMinPiggybackNodeCount = 40;
+// At this mean interval, 40% of the piggybacked messages find a call.
+constexpr Duration kMaxCallIntervalPerMaster = 2 * block::kMaxPiggybackDelay;
 constexpr Duration kPublishRetryInterval = 500ms;
 constexpr Epoch kUnknownEpoch = std::numeric_limits<Epoch>::max();
+
+// More than a single publish makes, and few enough to notice the start of a job within a second.
+size_t GetSampledCallCount(const cluster::ClusterMap& map) {
+  constexpr size_t kMaxCount = 64;
+  return std::min(map.nodes.size() / 2, kMaxCount);
+}
 
 rpc::ResponseTask<ProbeRequest> AnswerProbe(rpc::CallHeader /*header*/, ProbeRequest /*request*/) {
   if (!IsRuleEnabled("busy_replies")) co_await Sleep(1h);
@@ -48,17 +56,21 @@ StreamToMaster& MasterRouter::GetStream(NodeId node, Incarnation incarnation) {
 
 bool MasterRouter::ExpectsSharedCalls() const {
   const cluster::ClusterMap& map = membership_.GetMap();
-  return map.nodes.size() >= kMinPiggybackNodeCount &&
-         map.feature_level >= RelayMessage::kFeatureLevel &&
-         call_times_.size() >= map.nodes.size() / 2 &&
-         membership_.GetLoop().GetTime() < call_times_.front() + block::kMaxPiggybackDelay;
+  if (map.nodes.size() < kMinPiggybackNodeCount ||
+      map.feature_level < RelayMessage::kFeatureLevel ||
+      call_times_.size() < GetSampledCallCount(map)) {
+    return false;
+  }
+  const Duration mean_interval =
+      (membership_.GetLoop().GetTime() - call_times_.front()) / std::ssize(call_times_);
+  return mean_interval * std::ssize(map.nodes) < kMaxCallIntervalPerMaster;
 }
 
 std::vector<ClientMessage> MasterRouter::TakeRelayMessages(NodeId master) {
   std::vector<ClientMessage> messages;
   if (master == membership_.GetNodeId()) return messages;
   call_times_.push_back(membership_.GetLoop().GetTime());
-  while (call_times_.size() > membership_.GetMap().nodes.size() / 2) call_times_.pop_front();
+  while (call_times_.size() > GetSampledCallCount(membership_.GetMap())) call_times_.pop_front();
   if (!ExpectsSharedCalls()) return messages;
   for (Block& block : owner_.TakePiggybackedBlocks(master)) {
     const GroupId group = GetGroupId(block.range.first);

@@ -84,7 +84,7 @@ class MasterRouter {
   Epoch last_epoch_ = 0;
   bool is_starting_reports_ = false;
   int reader_credit_ = 0;
-  // Of the latest calls to masters, as many as half the number of nodes; the oldest is first.
+  // Of the latest calls to remote masters; the oldest is first.
   std::deque<TimePoint> call_times_;
   // An entry stays until it is answered, even if its caller is cancelled, since it may be granted.
   std::map<RequestId, std::shared_ptr<PendingRead>> pending_reads_;
