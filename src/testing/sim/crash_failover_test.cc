@@ -18,7 +18,10 @@ Duration FinishWorkload(FaultTestFarm& farm, RandomWorkload& workload, size_t fa
   Duration longest_call{};
   for (const Operation& operation : workload.GetHistory().operations) {
     if (operation.node == faulty_node) continue;
-    EXPECT_NE(operation.error, EIO) << DescribeOperation(operation);
+    // CheckHistory accepts these only for a file whose writes the faulty node may have lost.
+    if (operation.type != OperationType::kRename && operation.type != OperationType::kLink) {
+      EXPECT_NE(operation.error, EIO) << DescribeOperation(operation);
+    }
     longest_call = std::max(longest_call, operation.end.value().time - operation.start.time);
   }
   return longest_call;
