@@ -42,11 +42,26 @@ RightsUnion SumHeldRights(const LockState::Holders& holders, bool includes_revok
   return sum;
 }
 
+bool IsReadRequest(const LockState::Request& request) {
+  constexpr LockRights kChangeRights = kIntentWrite | kWrite | kNameWrite | kDelete;
+  return (request.minimum & kIntentRead) &&
+         !((request.minimum | request.preferred) & kChangeRights);
+}
+
+// A request that stays one for X revokes every mode of all readers at once, so it takes no longer
+// if there are more of them, or if they hold S instead of IS.
+LockRights GetRightsAgainstReaders(const LockState::Request& request) {
+  const bool is_exclusive = (request.minimum & kWrite) && request.fallback == 0;
+  return is_exclusive ? request.minimum & ~kModeX : request.minimum;
+}
+
 // A request for kDelete may wait for hours, so its other rights deny no preferred mode.
-RightsUnion SumAwaitedRights(const std::vector<LockState::Request>& requests) {
+RightsUnion SumAwaitedRights(const std::vector<LockState::Request>& requests,
+                             bool is_for_reader = false) {
   RightsUnion sum;
   for (const LockState::Request& request : requests) {
-    sum.Add(request.client, request.minimum & kDelete ? kDelete : request.minimum);
+    const LockRights rights = is_for_reader ? GetRightsAgainstReaders(request) : request.minimum;
+    sum.Add(request.client, rights & kDelete ? kDelete : rights);
   }
   return sum;
 }
@@ -140,18 +155,31 @@ LockState::Grants LockState::TakeGrants(BlockNumber name, TimePoint now) {
   SharingPolicy& policy = queue_->policy;
   RightsUnion held = SumHeldRights(holders_, /*includes_revoked=*/true);
   const RightsUnion awaited = SumAwaitedRights(queue_->requests);
+  const RightsUnion awaited_against_readers =
+      SumAwaitedRights(queue_->requests, /*is_for_reader=*/true);
   RightsUnion blocking;
+  RightsUnion blocking_readers;
+  // All waiting readers share the turn of the first. A later one waits behind the writers.
+  bool has_reader_turn = false;
   size_t remaining_count = 0;
   for (const Request& request : queue_->requests) {
     const LockRights held_by_others = held.GetRightsOfOthers(request.client);
+    const bool is_reader = IsReadRequest(request);
+    const RightsUnion& earlier = is_reader && has_reader_turn ? blocking_readers : blocking;
     if (GetConflictingRights(request.minimum) &
-        (held_by_others | blocking.GetRightsOfOthers(request.client))) {
-      if (!WaitsForClose(request, held_by_others)) blocking.Add(request.client, request.minimum);
+        (held_by_others | earlier.GetRightsOfOthers(request.client))) {
+      if (!WaitsForClose(request, held_by_others)) {
+        blocking.Add(request.client, request.minimum);
+        blocking_readers.Add(request.client, GetRightsAgainstReaders(request));
+      }
       queue_->requests[remaining_count++] = request;
       continue;
     }
 
-    const LockRights others = held_by_others | awaited.GetRightsOfOthers(request.client);
+    has_reader_turn |= is_reader;
+    const LockRights others =
+        held_by_others |
+        (is_reader ? awaited_against_readers : awaited).GetRightsOfOthers(request.client);
     LockRights rights = request.minimum;
     for (const LockRights family : kRightsFamilies) {
       const LockRights preferred = request.preferred & family;
