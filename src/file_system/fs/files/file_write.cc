@@ -60,6 +60,13 @@ void RecordAppendState(Session& session, OpenFile& file, const WriteRequest& req
   }
 }
 
+// Whether the file's lock passes to a waiting peer after `request`. That release commits the data,
+// so a buffer mark would only make the peer wait for a second log record.
+bool PrecedesRelease(const Session& session, const OpenFile& file, const WriteRequest& request) {
+  const bool ends_call = !request.may_be_continued || (!request.offset && !request.may_be_staged);
+  return ends_call && (session.locks.GetRights(file.inode) & lock::kWrite) == 0;
+}
+
 struct PlacedWrite {
   uint64_t offset = 0;
   Buffer data;  // Empty if there is nothing to write.
@@ -148,10 +155,11 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     CO_TRY(co_await FreeAllStalePages(session, *locked.cached));
   }
   PlacedWrite write = CO_TRY(co_await PlaceWrite(session, locked, file, request, call));
+  const bool has_mark = session.lost_writes.HasDurableMark(*locked.cached, file);
   // A write that is durable on return needs no mark. A flush can leave a part of a split append.
-  const bool is_flushed = request.is_synchronous || (!has_room && !request.may_be_continued);
-  if (!is_flushed && !write.data.empty() &&
-      !session.lost_writes.HasDurableMark(*locked.cached, file)) {
+  const bool is_flushed = request.is_synchronous || (!has_room && !request.may_be_continued) ||
+                          (!has_mark && PrecedesRelease(session, file, request));
+  if (!is_flushed && !write.data.empty() && !has_mark) {
     LostWrites::MarkPin mark = co_await session.lost_writes.PinDurableMark(*locked.cached, file);
     // Every write that has waited for a mark meanwhile has seen the same room. The commits that
     // make room can depend on this lock, so the write starts again without it.
@@ -180,8 +188,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   } else if (!request.writeback_check) {
     session.locks.EndDeferral(file.inode);
   }
-  if (request.is_synchronous || !has_room ||
-      file.unreserved_windows.size() >= kMaxUnreservedWindowCount) {
+  if (is_flushed || !has_room || file.unreserved_windows.size() >= kMaxUnreservedWindowCount) {
     Result<> flushed = co_await write_back.Flush(file, locked.cached.get(), flush_kind);
     if (!flushed && GetPosixErrno(flushed.error()) == ENOSPC) {
       locked = {};
