@@ -5,6 +5,7 @@
 #include "base/safety_rules.h"
 #include "fs/names/directory.h"
 #include "fs/snapshots/block_history.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
@@ -12,6 +13,11 @@ namespace {
 // This many of the longest names take about a quarter of a block. A directory has at least 2^20
 // buckets, so only chosen names reach the limit.
 constexpr size_t kMaxBucketEntryCount = 1024;
+// Earlier releases pin a file while they wait for its bucket, so each would cause a timeout.
+constexpr uint32_t kFilesAfterBucketsFeatureLevel = 4;
+// Of the first wait for a file while its bucket is pinned. It doubles with each attempt, so that
+// one outlasts the queue of a busy file.
+constexpr Duration kFirstFileLockTimeout = 250ms;
 
 lock::LockRights GetChildRights(const StoredEntry& entry) {
   return S_ISDIR(entry.type) && IsRuleEnabled("name_lock") ? lock::kModeX | lock::kModeNameX
@@ -51,15 +57,22 @@ Task<Result<>> NameLocks::Acquire() {
     if (slot.request.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
   }
   InodeMap<lock::LockRights> children;
-  for (;;) {
+  for (Duration file_timeout = kFirstFileLockTimeout;;) {
     Unlock();
     CO_TRY(co_await LockInodes(children));
+    const bool locks_files_last = ShouldLockFilesLast();
+    if (locks_files_last) UnlockFiles();
     CO_TRY(co_await LockBuckets());
     if (const lock::LockPin& pin = slots_.front().bucket_pin;
         pin && (pin.GetRights() & lock::kWrite) == 0) {
       if (GetEntry(0) != nullptr) co_return MakePosixError(EEXIST);
       expects_competitors_ = false;
       continue;
+    }
+
+    // After a timeout, the next attempt first waits for the file without a bucket.
+    if (locks_files_last) {
+      if (!CO_TRY(co_await LockFiles(file_timeout))) file_timeout *= 2;
     }
 
     children.clear();
@@ -89,6 +102,42 @@ Task<Result<>> NameLocks::Acquire() {
     Unlock();
     CO_TRY(co_await session_.space.WaitForMetadataSpace(*full_block));
   }
+}
+
+bool NameLocks::ShouldLockFilesLast() const {
+  return session_.membership.GetMap().feature_level >= kFilesAfterBucketsFeatureLevel &&
+         std::ranges::any_of(slots_, [this](const Slot& slot) {
+           return (slot.request.locks_child || extra_inode_ != 0) &&
+                  !GetLocked(slot.request.parent).HasRights(lock::kWrite);
+         });
+}
+
+void NameLocks::UnlockFiles() {
+  for (auto entry = inodes_.begin(); entry != inodes_.end();) {
+    entry = entry->second.GetInode().IsDirectory() ? std::next(entry) : inodes_.erase(entry);
+  }
+}
+
+Task<Result<bool>> NameLocks::LockFiles(Duration timeout) {
+  boost::container::small_vector<InodeNumber, 2> files;
+  if (extra_inode_ != 0) files.push_back(extra_inode_);
+  for (size_t i = 0; i < slots_.size(); ++i) {
+    const StoredEntry* entry = slots_[i].request.locks_child ? GetEntry(i) : nullptr;
+    if (entry != nullptr && !S_ISDIR(entry->type)) files.push_back(entry->inode);
+  }
+  std::ranges::sort(files);
+  for (const InodeNumber file : files) {
+    if (inodes_.contains(file)) continue;
+    std::optional<LockedInode> locked = TryLockInode(session_, {file, lock::kModeX});
+    if (!locked) {
+      auto result = co_await RunWithTimeout(
+          LockInodeBlock(session_, {file, lock::kModeX, preferred_rights_}), timeout);
+      if (!result) co_return false;
+      locked = CO_TRY(*std::move(result));
+    }
+    inodes_.emplace(file, *std::move(locked));
+  }
+  co_return true;
 }
 
 void NameLocks::Unlock() {
@@ -213,6 +262,7 @@ bool NameLocks::HasBucketConflict() const {
 }
 
 bool NameLocks::HasRequiredLocks() const {
+  if (extra_inode_ != 0 && !inodes_.contains(extra_inode_)) return false;
   for (size_t i = 0; i < slots_.size(); ++i) {
     const Slot& slot = slots_[i];
     const Inode& parent = GetLocked(slot.request.parent).GetInode();

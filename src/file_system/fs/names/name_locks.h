@@ -64,6 +64,13 @@ class NameLocks {
   Task<Result<>> LockInodes(InodeMap<lock::LockRights> exclusive_rights);
   Task<Result<LockedInode>> LockParent(InodeNumber parent);
   Task<Result<>> LockBuckets();
+  // In a shared directory, a peer can replace a file as soon as its bucket is unpinned. So files
+  // are locked after the buckets, against the lock order, and no file is pinned during a wait for
+  // those.
+  bool ShouldLockFilesLast() const;
+  void UnlockFiles();
+  // Returns false after `timeout`, which ends any deadlock.
+  Task<Result<bool>> LockFiles(Duration timeout);
   // For the names that are about to be removed or replaced.
   Result<> CheckSpaceForPreImages() const;
   // Returns a block that would gain an entry, if its disks have no room for that.
