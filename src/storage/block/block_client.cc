@@ -123,9 +123,11 @@ class BlockClientImpl final : public BlockClient {
     co_return block;
   }
 
-  Task<Result<BlockOrRedirect>> ReadOrRedirect(BlockSlice slice, uint32_t size) override {
+  Task<Result<BlockOrRedirect>> ReadOrRedirect(BlockSlice slice, uint32_t size,
+                                               uint64_t stream_size) override {
     BlockOrRedirect response = CO_TRY(co_await CallAnyReplica(
-        GetGroupId(slice.number), ReadOrRedirectRequest{slice, size}, SelectChannel(size)));
+        GetGroupId(slice.number), ReadOrRedirectRequest{slice, size, stream_size},
+        SelectChannel(size)));
     membership_.GetVersionClock().Observe(response.block.version);
     co_return response;
   }

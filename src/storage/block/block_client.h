@@ -49,8 +49,10 @@ class BlockClient {
   // may not be visible here: metadata is read through the lock service.
   virtual Task<Result<Block>> Read(BlockSlice slice) = 0;
   // Like Read, for a slice of `size` bytes of a data block. If other nodes have just read it, the
-  // replica names them instead. In either case it may redirect later readers to this node.
-  virtual Task<Result<BlockOrRedirect>> ReadOrRedirect(BlockSlice slice, uint32_t /*size*/) {
+  // replica names them instead. In either case it may redirect later readers to this node. See
+  // HotBlockTracker for `stream_size`.
+  virtual Task<Result<BlockOrRedirect>> ReadOrRedirect(BlockSlice slice, uint32_t /*size*/,
+                                                       uint64_t /*stream_size*/) {
     co_return BlockOrRedirect{CO_TRY(co_await Read(slice))};
   }
   // Like Read. With `replica`, asks only that node, which must be complete (kUnavailable

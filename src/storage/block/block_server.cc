@@ -221,8 +221,8 @@ class BlockServerImpl final : public BlockServer {
     // A slow reader would delay those that are redirected to it.
     if (reader != membership_.GetNodeId() &&
         !membership_.GetMap().nodes.at(reader).slowness.IsSlow()) {
-      Redirect redirect = hot_blocks_.AddReader(request.slice, request.size, reader,
-                                                membership_.GetLoop().GetTime());
+      Redirect redirect = hot_blocks_.AddReader(request.slice, request.size, request.stream_size,
+                                                reader, membership_.GetLoop().GetTime());
       if (!redirect.peers.empty()) {
         ++redirect_count_;
         co_return BlockOrRedirect{.redirect = std::move(redirect)};

@@ -58,9 +58,11 @@ struct ReadOrRedirectRequest {
   static constexpr rpc::MethodId kMethod = 30;
   // The block is immutable and durable, and a replica that has a lease may serve it under any map.
   static constexpr bool kDependsOnlyOnIncarnations = true;
+  static constexpr size_t kBaseFieldCount = 2;
   using Response = BlockOrRedirect;
   BlockSlice slice;
   uint32_t size = 0;
+  uint64_t stream_size = 0;  // See HotBlockTracker.
 };
 
 struct ScanBlocksRequest {

@@ -8,6 +8,7 @@ constexpr size_t kSmallBlockSize = 128 * kKiB;
 constexpr size_t kMaxRecentWriteCount = 64;
 // A later lookup of the file is more likely for a listing than for a read.
 constexpr Duration kRecentWriteLifetime = 500ms;
+constexpr Duration kMaxStreamPause = 1s;
 
 }  // namespace
 
@@ -19,8 +20,9 @@ DataCache::DataCache(cluster::Membership& membership, block::BlockClient& blocks
       max_recent_write_count_(
           std::min(options.budget_bytes / 8 / kSmallBlockSize, kMaxRecentWriteCount)),
       table_(membership.GetLoop(), options.budget_bytes),
-      peers_(membership) {
-  ServeCachedSlices(membership, table_);
+      peers_(membership),
+      segment_trees_(membership) {
+  ServeCachedSlices(membership, std::bind_front(&DataCache::FindSliceForPeer, this));
 }
 
 int64_t& DataCache::GetMetric(const std::string& name) {
@@ -41,7 +43,7 @@ Task<Result<Buffer>> DataCache::Read(BlockBytes bytes, bool fetches_whole_block)
   }
   std::shared_ptr<CachedSlice> entry = table_.Find(slice);
   ++(entry ? hit_count_ : miss_count_);
-  if (!entry) entry = StartFetch(slice, slice_size);
+  if (!entry) entry = StartFetch(slice, slice_size, {.file_size = bytes.file_size});
   while (!entry->result) co_await entry->fetched.Wait();
   if (!*entry->result) co_return std::unexpected(entry->result->error());
 
@@ -55,11 +57,11 @@ Task<Result<Buffer>> DataCache::Read(BlockBytes bytes, bool fetches_whole_block)
   co_return data.Slice(bytes.offset - begin, bytes.size);
 }
 
-bool DataCache::Prefetch(BlockNumber number, uint32_t block_size) {
+bool DataCache::Prefetch(BlockNumber number, uint32_t block_size, FilePosition position) {
   if (table_.Find({number})) return true;
   if (!table_.HasPrefetchSpace(block_size)) return false;
   prefetched_bytes_ += block_size;
-  StartFetch({number}, block_size);
+  StartFetch({number}, block_size, position);
   return true;
 }
 
@@ -93,38 +95,74 @@ std::optional<Block> DataCache::TakeRecentWrite(BlockNumber number) {
   return MakeBlock(number, membership_.GetVersionClock().GetHighest(), std::move(write.data));
 }
 
-std::shared_ptr<CachedSlice> DataCache::StartFetch(BlockSlice slice, size_t size) {
+std::shared_ptr<CachedSlice> DataCache::FindSliceForPeer(const ReadCachedSliceRequest& request) {
+  table_.RecordPeerDemand();
+  std::shared_ptr<CachedSlice> entry = table_.Find(request.slice);
+  if (entry || !request.position || request.size > kMaxBlockSize ||
+      !segment_trees_.IsBlockAhead(request.slice.number, *request.position) ||
+      !table_.HasPrefetchSpace(request.size)) {
+    return entry;
+  }
+  return StartFetch({request.slice.number}, request.size, *request.position);
+}
+
+std::shared_ptr<CachedSlice> DataCache::StartFetch(BlockSlice slice, size_t size,
+                                                   FilePosition position) {
   std::shared_ptr<CachedSlice> entry = table_.Insert(slice, size);
-  membership_.GetScope().Spawn(RunFetch(entry));
+  membership_.GetScope().Spawn(RunFetch(entry, position));
   return entry;
 }
 
-Task<> DataCache::RunFetch(std::shared_ptr<CachedSlice> entry) {
+Task<> DataCache::RunFetch(std::shared_ptr<CachedSlice> entry, FilePosition position) {
   co_await YieldIfOverdue();
-  Result<Block> result = co_await FetchSlice(*entry);
+  Result<Block> result = co_await FetchSlice(*entry, position);
   table_.CompleteFetch(*entry, std::move(result));
 }
 
-Task<Result<Block>> DataCache::FetchSlice(CachedSlice& entry) {
+uint64_t DataCache::EstimateStreamSize(uint64_t file_size) {
+  if (membership_.GetLoop().GetTime() >= stream_deadline_) stream_bytes_ = 0;
+  return file_size == 0 ? 0 : std::max(file_size, stream_bytes_);
+}
+
+Task<Result<Block>> DataCache::FetchSlice(CachedSlice& entry, FilePosition position) {
   if (is_cooperative_) {
+    const uint64_t stream_size = EstimateStreamSize(position.file_size);
+    if (segment_trees_.UsesTree(entry.size, position)) {
+      block::Redirect redirect =
+          co_await segment_trees_.FindRedirect(entry.slice.number, position, stream_size);
+      if (auto block = co_await FetchFromPeers(entry, std::move(redirect), position)) {
+        co_return *std::move(block);
+      }
+      segment_trees_.StopUsingPeers(position);
+    }
     block::BlockOrRedirect response =
-        CO_TRY(co_await blocks_.ReadOrRedirect(entry.slice, entry.size));
+        CO_TRY(co_await blocks_.ReadOrRedirect(entry.slice, entry.size, stream_size));
     if (response.redirect.peers.empty()) {
       replica_bytes_ += std::ssize(response.block.data);
       co_return std::move(response.block);
     }
-    table_.RecordPeerDemand();
-    entry.rank = response.redirect.rank;
-    std::optional<Block> block =
-        co_await peers_.Read(entry.slice, entry.size, std::move(response.redirect));
-    if (block) {
-      peer_bytes_ += std::ssize(block->data);
+    segment_trees_.RecordRank(position, response.redirect.rank);
+    if (auto block = co_await FetchFromPeers(entry, std::move(response.redirect), std::nullopt)) {
       co_return *std::move(block);
     }
-    entry.rank = 0;
   }
   Block block = CO_TRY(co_await blocks_.Read(entry.slice));
   replica_bytes_ += std::ssize(block.data);
+  co_return block;
+}
+
+Task<std::optional<Block>> DataCache::FetchFromPeers(CachedSlice& entry, block::Redirect redirect,
+                                                     std::optional<FilePosition> position) {
+  table_.RecordPeerDemand();
+  entry.rank = redirect.rank;
+  std::optional<Block> block =
+      co_await peers_.Read(entry.slice, entry.size, std::move(redirect), position);
+  entry.rank = 0;
+  if (block) {
+    peer_bytes_ += std::ssize(block->data);
+    stream_bytes_ += block->data.size();
+    stream_deadline_ = membership_.GetLoop().ComputeDeadline(kMaxStreamPause);
+  }
   co_return block;
 }
 

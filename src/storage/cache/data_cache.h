@@ -18,6 +18,7 @@ struct BlockBytes {
   uint32_t block_size = 0;
   uint32_t offset = 0;
   uint32_t size = 0;
+  uint64_t file_size = 0;  // If known.
 };
 
 // One incarnation's cache of data blocks. They are immutable and their numbers are never reused, so
@@ -32,7 +33,8 @@ class DataCache {
   // BlockClient::Read does.
   Task<Result<Buffer>> Read(BlockBytes bytes, bool fetches_whole_block);
   // Starts to fetch a block whose write has completed. Returns false if there is no space.
-  bool Prefetch(BlockNumber number, uint32_t block_size);
+  // With a `position.file`, the reader is likely to need the file's next blocks too.
+  bool Prefetch(BlockNumber number, uint32_t block_size, FilePosition position = {});
   // Adds a whole block that a peer has sent without a request, unless it is damaged.
   void InsertBlock(Block block);
 
@@ -48,9 +50,14 @@ class DataCache {
     TimePoint expiry_time;
   };
 
-  std::shared_ptr<CachedSlice> StartFetch(BlockSlice slice, size_t size);
-  Task<> RunFetch(std::shared_ptr<CachedSlice> entry);
-  Task<Result<Block>> FetchSlice(CachedSlice& entry);
+  std::shared_ptr<CachedSlice> FindSliceForPeer(const ReadCachedSliceRequest& request);
+  std::shared_ptr<CachedSlice> StartFetch(BlockSlice slice, size_t size, FilePosition position);
+  Task<> RunFetch(std::shared_ptr<CachedSlice> entry, FilePosition position);
+  Task<Result<Block>> FetchSlice(CachedSlice& entry, FilePosition position);
+  Task<std::optional<Block>> FetchFromPeers(CachedSlice& entry, block::Redirect redirect,
+                                            std::optional<FilePosition> position);
+  // See block::HotBlockTracker.
+  uint64_t EstimateStreamSize(uint64_t file_size);
   int64_t& GetMetric(const std::string& name);
 
   cluster::Membership& membership_;
@@ -60,6 +67,10 @@ class DataCache {
   std::deque<RecentWrite> recent_writes_;  // The oldest first.
   SliceTable table_;
   PeerReader peers_;
+  SegmentTrees segment_trees_;
+  // From peers, since the last pause. A sequence of frames is one stream.
+  uint64_t stream_bytes_ = 0;
+  TimePoint stream_deadline_;
   int64_t& hit_count_ = GetMetric("cache_hits_total");
   int64_t& miss_count_ = GetMetric("cache_misses_total");
   int64_t& prefetched_bytes_ = GetMetric("cache_prefetched_bytes_total");

@@ -31,11 +31,10 @@ Block ExtractSlice(const CachedSlice& entry, BlockSlice slice) {
   return block;
 }
 
-rpc::ResponseTask<ReadCachedSliceRequest> AnswerRequest(EventLoop& loop, SliceTable& table,
+rpc::ResponseTask<ReadCachedSliceRequest> AnswerRequest(EventLoop& loop,
+                                                        std::shared_ptr<CachedSlice> entry,
                                                         ReadCachedSliceRequest request) {
-  table.RecordPeerDemand();
   ReadCachedSliceResponse response;
-  const std::shared_ptr<CachedSlice> entry = table.Find(request.slice);
   if (!entry) co_return response;
   if (!entry->result) {
     const TimePoint start_time = loop.GetTime();
@@ -53,10 +52,11 @@ rpc::ResponseTask<ReadCachedSliceRequest> AnswerRequest(EventLoop& loop, SliceTa
 
 }  // namespace
 
-void ServeCachedSlices(cluster::Membership& membership, SliceTable& table) {
+void ServeCachedSlices(cluster::Membership& membership, SliceSource source) {
   membership.Serve<ReadCachedSliceRequest>(
-      [&loop = membership.GetLoop(), &table](rpc::CallHeader, ReadCachedSliceRequest request) {
-        return AnswerRequest(loop, table, request);
+      [&loop = membership.GetLoop(), source = std::move(source)](rpc::CallHeader,
+                                                                 ReadCachedSliceRequest request) {
+        return AnswerRequest(loop, source(request), request);
       });
 }
 
@@ -66,12 +66,14 @@ PeerReader::PeerReader(cluster::Membership& membership)
       miss_count_(loop_.GetMetrics().GetValue("cache_peer_misses_total")),
       exclusion_count_(loop_.GetMetrics().GetValue("cache_peer_exclusions_total")) {}
 
-Task<std::optional<Block>> PeerReader::Read(BlockSlice slice, size_t size,
-                                            block::Redirect redirect) {
+Task<std::optional<Block>> PeerReader::Read(BlockSlice slice, size_t size, block::Redirect redirect,
+                                            std::optional<FilePosition> position) {
+  const ReadCachedSliceRequest request{slice, redirect.rank, position,
+                                       position ? static_cast<uint32_t>(size) : 0};
   for (const NodeId peer : redirect.peers) {
     const auto exclusion = exclusion_deadlines_.find(peer);
     if (exclusion != exclusion_deadlines_.end() && loop_.GetTime() < exclusion->second) continue;
-    std::optional<Block> block = co_await ReadFromPeer(peer, {slice, redirect.rank}, size);
+    std::optional<Block> block = co_await ReadFromPeer(peer, request, size);
     if (block) co_return block;
     ++miss_count_;
   }

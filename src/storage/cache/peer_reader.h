@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <unordered_map>
 
 #include "block/block_client.h"
+#include "cache/segment_trees.h"
 #include "cache/slice_table.h"
 
 namespace wutong::cache {
@@ -16,13 +18,21 @@ struct ReadCachedSliceResponse {
 
 struct ReadCachedSliceRequest {
   static constexpr rpc::MethodId kMethod = 31;
+  static constexpr size_t kBaseFieldCount = 2;
   using Response = ReadCachedSliceResponse;
   BlockSlice slice;
   uint32_t rank = 0;
+  // Set if the receiver precedes the sender in the tree of this position's segment. It may not have
+  // reached the block, which has `size` bytes, and then fetches it.
+  std::optional<FilePosition> position;
+  uint32_t size = 0;
 };
 
-// Answers the ReadCachedSliceRequests of peers from `table`.
-void ServeCachedSlices(cluster::Membership& membership, SliceTable& table);
+// Returns the entry that answers `request`, or null.
+using SliceSource = std::function<std::shared_ptr<CachedSlice>(const ReadCachedSliceRequest&)>;
+
+// Answers the ReadCachedSliceRequests of peers.
+void ServeCachedSlices(cluster::Membership& membership, SliceSource source);
 
 // Reads slices from the caches of peers, and skips the peers that recently failed or were slow.
 class PeerReader {
@@ -30,8 +40,9 @@ class PeerReader {
   explicit PeerReader(cluster::Membership& membership);
 
   // Returns the slice, which has `size` bytes, with verified checksums; or nullopt if none of
-  // `redirect.peers` supplied it.
-  Task<std::optional<Block>> Read(BlockSlice slice, size_t size, block::Redirect redirect);
+  // `redirect.peers` supplied it. `position` is set if `redirect` is that of its segment.
+  Task<std::optional<Block>> Read(BlockSlice slice, size_t size, block::Redirect redirect,
+                                  std::optional<FilePosition> position = {});
 
  private:
   Task<std::optional<Block>> ReadFromPeer(NodeId peer, ReadCachedSliceRequest request, size_t size);

@@ -75,16 +75,17 @@ constexpr auto kRequestTypes = ListRequestTypes<
     block::ScanBlocksRequest, block::ReadCopyRequest, block::BeginSyncRequest,
     block::RefreshDigestsRequest, block::ListDigestsRequest, block::ListRangesRequest,
     block::FetchBlocksRequest, block::FetchSliceRequest, cache::ReadCachedSliceRequest,
-    lock::StreamToClient::IncomingRequest, lock::StreamToMaster::IncomingRequest,
-    lock::ProbeRequest, lock::LockStatusRequest, file_lock::AwaitClosesRequest, fs::IdleTimeRequest,
-    fs::FlushFileRequest, fs::RefreshInodeRequest, file_lock::UpdateRequest,
-    file_lock::QueryRequest, file_lock::ReportRequest, cluster::RegisterKeyRequest,
-    security::FetchKeyringRequest, security::ExchangeKeysRequest,
-    security::TokenRegistrationRequest, fsck::ScanGroupRequest, fsck::ScanRangesRequest,
-    fsck::CompareReplicasRequest, fs::PendingWorkRequest, usage::ScanUsageRequest,
-    monitor::ActivityReportRequest, monitor::ClusterActivityRequest, fsck::DiscardLostRangesRequest,
-    fs::QueryTimeRequest, fs::SettleTimeRequest, fs::EndEstimatesRequest,
-    cluster::DeclareFootprintRequest, cluster::ListFencedFootprintsRequest>();
+    cache::JoinSegmentTreeRequest, lock::StreamToClient::IncomingRequest,
+    lock::StreamToMaster::IncomingRequest, lock::ProbeRequest, lock::LockStatusRequest,
+    file_lock::AwaitClosesRequest, fs::IdleTimeRequest, fs::FlushFileRequest,
+    fs::RefreshInodeRequest, file_lock::UpdateRequest, file_lock::QueryRequest,
+    file_lock::ReportRequest, cluster::RegisterKeyRequest, security::FetchKeyringRequest,
+    security::ExchangeKeysRequest, security::TokenRegistrationRequest, fsck::ScanGroupRequest,
+    fsck::ScanRangesRequest, fsck::CompareReplicasRequest, fs::PendingWorkRequest,
+    usage::ScanUsageRequest, monitor::ActivityReportRequest, monitor::ClusterActivityRequest,
+    fsck::DiscardLostRangesRequest, fs::QueryTimeRequest, fs::SettleTimeRequest,
+    fs::EndEstimatesRequest, cluster::DeclareFootprintRequest,
+    cluster::ListFencedFootprintsRequest>();
 
 rpc::HelloFrame GenerateHello(FuzzInput& input) {
   const Buffer message = input.ReadIndex(2) == 0

@@ -1,9 +1,11 @@
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
 
 #include "base/safety_rules.h"
 #include "sim/cold_read_scenario.h"
+#include "sim/path_client.h"
 
 namespace wutong::sim {
 namespace {
@@ -26,6 +28,53 @@ TEST(ColdReadTest, ReplicasSendFewCopiesOnlyWithCooperativeCache) {
   EXPECT_LE(CountReplicaCopies(options), 4);
   options.uses_cooperative_cache = false;
   EXPECT_EQ(CountReplicaCopies(options), options.reader_count);
+}
+
+TEST(ColdReadTest, ReadersAskReplicasOncePerSegmentAndKeepTheirParents) {
+  constexpr int64_t kReaderCount = 48;
+  ColdReadScenario scenario(
+      {.reader_count = kReaderCount, .file_size = 48 * kMiB, .link_bytes_per_second = 100 * kMiB});
+  SimulatedFarm& farm = scenario.GetFarm();
+  const int64_t connection_count = farm.SumMetric("rpc_connection_attempts_total");
+  scenario.StartAllReaders();
+  ASSERT_TRUE(scenario.WaitForReaders());
+  EXPECT_LE(farm.SumMetric("rpc_method_30_requests_total") +
+                farm.SumMetric("rpc_method_33_requests_total"),
+            20 * kReaderCount);
+  EXPECT_LE(farm.SumMetric("rpc_connection_attempts_total") - connection_count, 14 * kReaderCount);
+  EXPECT_LE(farm.SumMetric("cache_replica_received_bytes_total"), 4 * 48 * kMiB);
+}
+
+// The simulated time counts the serial transfers of the block.
+TEST(ColdReadTest, TreeOfSmallFileIsShallow) {
+  ColdReadScenario scenario(
+      {.reader_count = 100, .file_size = kMiB, .link_bytes_per_second = 100 * kMiB});
+  scenario.StartAllReaders();
+  EXPECT_LE(scenario.WaitForReaders().value() / 10ms, 15);
+}
+
+TEST(ColdReadTest, ParentsSupplyBlocksAfterTheirOwnReadsHaveEnded) {
+  ColdReadScenario scenario(kOptions);
+  SimulatedFarm& farm = scenario.GetFarm();
+  const auto read_start = [&farm](size_t index) -> Task<Result<>> {
+    const PathClient client(farm.GetFileSystem(index));
+    const fs::HandleId handle = CO_TRY(co_await client.Open("/scene", O_RDONLY));
+    for (size_t offset = 0; offset < 3 * kMiB; offset += kMiB) {
+      CO_TRY(co_await client.Read(handle, offset, kMiB));
+    }
+    co_return co_await client.Close(handle);
+  };
+  for (size_t index = 1; index <= kOptions.reader_count; ++index) {
+    if (index % 2 == 0) {
+      scenario.StartReader(index);
+    } else {
+      farm.GetMachine(index).GetScope().Spawn(
+          [](Task<Result<>> read) -> Task<> { EXPECT_TRUE(co_await read); }(read_start(index)));
+    }
+  }
+  ASSERT_TRUE(scenario.WaitForReaders());
+  EXPECT_GT(farm.SumMetric("rpc_method_33_requests_total"), 0);
+  EXPECT_EQ(farm.SumMetric("cache_peer_misses_total"), 0);
 }
 
 TEST(ColdReadTest, LateReadersFallBackAfterPeersHaveEvicted) {
@@ -143,6 +192,25 @@ void ReadThroughFault(Fault fault) {
     const Result<Duration> elapsed = scenario.WaitForReaders();
     EXPECT_TRUE(elapsed) << elapsed.error().message << " seed=" << seed;
     EXPECT_GT(scenario.GetFarm().SumMetric("cache_peer_exclusions_total"), 0) << "seed=" << seed;
+    EXPECT_GT(scenario.GetFarm().SumMetric("rpc_method_33_requests_total"), 0) << "seed=" << seed;
+  }
+}
+
+// The writer has the first replica, and so keeps the trees of half of the readers.
+TEST(ColdReadTest, ReadsSurviveFailureOfNodeThatKeepsTrees) {
+  for (const bool is_killed : {true, false}) {
+    ColdReadScenario scenario(kOptions);
+    SimulatedFarm& farm = scenario.GetFarm();
+    scenario.StartAllReaders();
+    ASSERT_TRUE(farm.GetSimulator().RunUntil(
+        [&] { return farm.GetMetric(0, "rpc_method_33_requests_total") > 1; }, 10s));
+    if (is_killed) {
+      farm.KillNode(0);
+    } else {
+      farm.GetSimulator().GetNetwork().SetIsolated(farm.GetMachine(0).GetNetwork(), true);
+    }
+    const Result<Duration> elapsed = scenario.WaitForReaders();
+    EXPECT_TRUE(elapsed) << elapsed.error().message;
   }
 }
 

@@ -42,8 +42,9 @@ class LastCopyChecker::CheckedClient final : public block::BlockClient {
   Task<> Stage(std::vector<Block> blocks) override { return client_->Stage(std::move(blocks)); }
 
   Task<Result<Block>> Read(BlockSlice slice) override { return client_->Read(slice); }
-  Task<Result<block::BlockOrRedirect>> ReadOrRedirect(BlockSlice slice, uint32_t size) override {
-    return client_->ReadOrRedirect(slice, size);
+  Task<Result<block::BlockOrRedirect>> ReadOrRedirect(BlockSlice slice, uint32_t size,
+                                                      uint64_t stream_size) override {
+    return client_->ReadOrRedirect(slice, size, stream_size);
   }
   Task<Result<ScanPage>> Scan(ScanRequest request, std::optional<NodeId> replica) override {
     return client_->Scan(request, replica);

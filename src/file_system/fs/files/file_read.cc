@@ -18,20 +18,23 @@ bool IsDataStored(const Session& session, const CachedInode& file) {
 
 // Reads the extents of one block with one request.
 Task<Result<>> ReadBlockExtents(Session& session, std::span<const Extent> extents,
-                                ByteRanges& output, bool is_sequential) {
+                                uint64_t file_size, ByteRanges& output, bool is_sequential) {
   const uint32_t begin = extents.front().block_offset;
   const uint32_t end = extents.back().block_offset + extents.back().size;
   const Buffer data = CO_TRY(co_await session.data.Read(
-      {extents.front().block, extents.front().block_size, begin, end - begin}, is_sequential));
+      {extents.front().block, extents.front().block_size, begin, end - begin, file_size},
+      is_sequential));
   for (const Extent& extent : extents) {
     output.Insert(extent.offset, data.Slice(extent.block_offset - begin, extent.size));
   }
   co_return {};
 }
 
-void PrefetchExtents(Session& session, Readahead& readahead, const std::vector<Extent>& extents) {
+void PrefetchExtents(Session& session, const CachedInode& file, Readahead& readahead,
+                     const std::vector<Extent>& extents) {
   for (const Extent& extent : extents) {
-    if (!session.data.Prefetch(extent.block, extent.block_size)) return;
+    const cache::FilePosition position{file.number, extent.offset, file.inode.status.size};
+    if (!session.data.Prefetch(extent.block, extent.block_size, position)) return;
     readahead.RecordPrefetch(extent.GetEnd());
   }
 }
@@ -83,7 +86,8 @@ Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vecto
   for (auto first = extents.begin(); first != extents.end();) {
     const auto last =
         std::ranges::upper_bound(first, extents.end(), first->block, {}, &Extent::block);
-    reads.push_back(ReadBlockExtents(session, {first, last}, output, is_sequential));
+    reads.push_back(
+        ReadBlockExtents(session, {first, last}, file.inode.status.size, output, is_sequential));
     first = last;
   }
   CO_TRY(co_await WhenAllSucceed(std::move(reads)));
@@ -93,7 +97,8 @@ Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vecto
 void PrefetchFileStart(Session& session, const CachedInode& file, uint64_t size) {
   if (!IsDataStored(session, file)) return;
   for (const Extent& extent : file.inode.first_page.extents) {
-    if (extent.offset < size) session.data.Prefetch(extent.block, extent.block_size);
+    if (extent.offset >= size) continue;
+    session.data.Prefetch(extent.block, extent.block_size, {.file_size = file.inode.status.size});
   }
 }
 
@@ -141,8 +146,8 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
       std::vector<Extent> extents = map.GetExtents(offset, std::min(end, stored_end));
       if (is_sequential && IsDataStored(session, *locked.cached)) {
         // The requested blocks go first, so that they do not wait behind the prefetched ones.
-        PrefetchExtents(session, readahead, extents);
-        PrefetchExtents(session, readahead,
+        PrefetchExtents(session, *locked.cached, readahead, extents);
+        PrefetchExtents(session, *locked.cached, readahead,
                         map.GetExtents(prefetch_begin, std::min(prefetch_end, stored_end)));
         if (readahead.TakeEndOfFile(stored_end)) {
           session.sequence_prefetcher.RecordEndOfFile(*locked.cached);
