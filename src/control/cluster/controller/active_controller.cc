@@ -106,6 +106,7 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
       verifier_(term.GetMap(), options.keyring, term.GetId()),
       disk_reports_(term.GetWriteCounters()),
       relay_(loop, term.GetMap()),
+      ticks_(loop.GetTime(), std::max(options.backfill_delay, kReservationLifetime)),
       draft_(term.GetMap()),
       next_tick_time_(loop.GetTime()),
       next_checkpoint_time_(loop.GetTime()),
@@ -250,6 +251,7 @@ TermUpdate ActiveController::PrepareUpdate() {
   const bool has_new_tick = std::exchange(needs_new_tick_, false) || now >= next_tick_time_;
   if (has_new_tick) {
     ++draft_.tick;
+    ticks_.RecordTick(now);
     relay_.RemoveExpiredReports();
     footprints_.RemoveReplayedIncarnations(draft_);
     next_tick_time_ = std::clamp(next_tick_time_ + kTickInterval, now, now + kTickInterval);
@@ -273,7 +275,7 @@ TermUpdate ActiveController::PrepareUpdate() {
 PlacementInputs ActiveController::MakePlacementInputs() const {
   return {.reports = disk_reports_,
           .initial_storage_node_count = options_.initial_storage_node_count,
-          .backfill_delay_ticks = static_cast<uint64_t>(options_.backfill_delay / kTickInterval),
+          .backfill_delay_ticks = ticks_.CountTicks(options_.backfill_delay, loop_.GetTime()),
           .now = loop_.GetTime(),
           .is_responsive = std::bind_front(&ActiveController::IsResponsive, this),
           .get_installed_epoch = std::bind_front(&NodeReports::GetInstalledEpoch, &reports_),
@@ -290,7 +292,8 @@ std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) 
   const PlacementInputs inputs = MakePlacementInputs();
   if (updates_assignments) {
     EndDueProbations(draft_);
-    EndExpiredReservations(draft_);
+    EndExpiredReservations(draft_, ticks_.CountTicks(kReservationLifetime, inputs.now));
+    ticks_.ExtendMaintenance(draft_, inputs.now);
     EndDueMaintenance(draft_);
     ephemeral_expiry_.RemoveExpiredNodes(draft_, inputs.now);
     for (const auto& [id, node] : draft_.nodes) {

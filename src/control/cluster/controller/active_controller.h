@@ -14,6 +14,7 @@
 #include "cluster/controller/node_reports.h"
 #include "cluster/controller/report_relay.h"
 #include "cluster/controller/slow_node_detector.h"
+#include "cluster/controller/tick_history.h"
 #include "cluster/edits/write_sets.h"
 #include "runtime/sync.h"
 
@@ -100,6 +101,7 @@ class ActiveController {
   ReportRelay relay_;
   FootprintRegistry footprints_;
   MergeTimers merge_timers_;
+  TickHistory ticks_;
   // The live incarnations that a witness has shown to serve an old copy of a disk.
   std::set<Incarnation> old_disk_incarnations_;
   LeaveCoordinator leave_coordinator_;

@@ -44,7 +44,8 @@ bool HasGrownToTwoMembers(const std::vector<VoterReport>& reports) {
          std::ranges::find_if(reports, &VoterReport::HasData)->member_count == 2;
 }
 
-// Whether no node has used a later epoch, according to most of those that were running.
+// Whether no node has used a later epoch, according to most of the permanent ones that were
+// running. Ephemeral ones may have been terminated during the outage.
 bool IsConfirmedByMostNodes(const std::string& name, const ClusterMap& map,
                             const std::vector<VoterReport>& reports) {
   std::set<std::string_view> witnesses;
@@ -55,7 +56,7 @@ bool IsConfirmedByMostNodes(const std::string& name, const ClusterMap& map,
   }
   int margin = 0;
   for (const NodeRecord& node : map.nodes | std::views::values) {
-    if (node.incarnation != 0 && node.name != name)
+    if (node.incarnation != 0 && !node.is_ephemeral && node.name != name)
       margin += witnesses.contains(node.name) ? 1 : -1;
   }
   return margin > 0;

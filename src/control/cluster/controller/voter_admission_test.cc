@@ -54,6 +54,25 @@ TEST(VoterAdmissionTest, NeedsMostOtherNodesIfControllerIsAbsent) {
   EXPECT_FALSE(MayVote(6, reports));
 }
 
+TEST(VoterAdmissionTest, EphemeralNodeCountsOnlyIfItHasLaterEpoch) {
+  ClusterMap map{.epoch = kSavedEpoch, .cluster_id = kClusterId};
+  for (NodeId id = 0; id < 12; ++id) {
+    map.nodes[id] = {.name = std::to_string(id),
+                     .incarnation = id + 1,
+                     .is_controller = id < 3,
+                     .is_ephemeral = id >= 5};
+  }
+  std::vector reports = {MakeReport(1, kVoting), MakeReport(3, kNotController),
+                         MakeReport(4, kNotController)};
+  EXPECT_TRUE(MayVoteWithSavedData("0", map, 3, reports));
+  reports.push_back(MakeReport(5, kNotController, kSavedEpoch + 1));
+  EXPECT_FALSE(MayVoteWithSavedData("0", map, 3, reports));
+
+  reports = {MakeReport(1, kVoting)};
+  for (int node = 5; node < 12; ++node) reports.push_back(MakeReport(node, kNotController));
+  EXPECT_FALSE(MayVoteWithSavedData("0", map, 3, reports));
+}
+
 // Node 0 asks to vote, and controller 2 is absent. They may have written while all others were cut
 // off, before node 0 was rolled back. All five nodes have a disk, and nodes 0 and 1 store the
 // group.

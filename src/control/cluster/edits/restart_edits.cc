@@ -1,12 +1,13 @@
 #include "cluster/edits/restart_edits.h"
 
+#include "cluster/edits/write_sets.h"
+
 namespace wutong::cluster {
 namespace {
 
 using enum RestartReservation::State;
 
-// Peers wait this long for the locks of a node that does not return.
-constexpr uint64_t kReservationTicks = 30;
+constexpr uint64_t kReservationTicks = kReservationLifetime / kTickInterval;
 
 RestartReservation& GetReservation(ClusterMap& map, Incarnation sender) {
   return map.nodes.at(map.incarnations.at(sender).node).restart;
@@ -45,9 +46,12 @@ Result<> EndReservation(ClusterMap& map, Incarnation sender, uint64_t sequence,
   return {};
 }
 
-void EndExpiredReservations(ClusterMap& map) {
+void EndExpiredReservations(ClusterMap& map, uint64_t lifetime_ticks) {
   for (auto& [id, node] : map.nodes) {
-    if (node.restart.state != kActive || map.tick < node.restart.expiry_tick) continue;
+    if (node.restart.state != kActive ||
+        map.tick < node.restart.expiry_tick - kReservationTicks + lifetime_ticks) {
+      continue;
+    }
     Log(LogLevel::kWarning, "node {:?} has not completed its restart; its file locks end",
         node.name);
     node.restart.state = kEnded;
