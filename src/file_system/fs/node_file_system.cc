@@ -66,6 +66,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     FileHandover* const handover = runner_.FindHandover();
     return handover == nullptr ? "the node is not a member" : handover->AdvanceHandover();
   }
+  bool IsReservingFiles() override {
+    const FileHandover* const handover = runner_.FindHandover();
+    return handover != nullptr && handover->IsReservingFiles();
+  }
   void CancelHandover() override {
     if (FileHandover* const handover = runner_.FindHandover()) handover->CancelHandover();
   }

@@ -71,6 +71,8 @@ class NodeFileSystem : public FileSystem {
   // For a restart that keeps the open files; see docs/restarts.md. Poll this while no call is in
   // progress. It flushes and reserves the files in the background, and returns what it waits for.
   virtual std::optional<std::string> AdvanceHandover() = 0;
+  // Whether it waits for the controller and the other nodes. That also proceeds during calls.
+  virtual bool IsReservingFiles() = 0;
   virtual void CancelHandover() = 0;
   // Call it directly after AdvanceHandover has returned nullopt, and then leave the cluster.
   virtual SavedFiles SaveFiles() = 0;

@@ -13,6 +13,8 @@ namespace {
 
 // Calls wait for one attempt, and then for the restart.
 constexpr Duration kAttemptTimeout = 1s;
+// In addition, if the open files have changed since their reservation. It covers a node's fence.
+constexpr Duration kReservationTimeout = 4s;
 constexpr Duration kAttemptInterval = 300ms;
 constexpr int kMaxAttemptCount = 6;
 constexpr Duration kPollInterval = 1ms;
@@ -87,12 +89,14 @@ Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path)
   co_await PollUntil(has_dropped_pages, kPageDropTimeout);
 
   std::optional<std::string> obstacle = "the node is stopping";
+  int long_attempt_count = 0;
   for (int count = 0; count < kMaxAttemptCount && !is_stopping_; ++count) {
     if (count > 0) co_await Sleep(kAttemptInterval);
     std::ignore = co_await mount_.WriteBackMappings(kFlushTimeout);
     co_await RunWithTimeout(node_.Synchronize(), kFlushTimeout);
+    co_await ReserveOpenFiles();
     const TimePoint start_time = loop_.GetTime();
-    co_await PollUntil([&] { return !(obstacle = AdvanceHandover()); }, kAttemptTimeout);
+    obstacle = co_await RunAttempt();
     if (!obstacle) {
       handover_ = {program, config_path, {.mount = mount_.HandOver()}};
       // Without a mount, no process can use a handle that is still closing.
@@ -107,6 +111,8 @@ Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path)
     if (fuse::Mount* const mount = mount_.FindConnectedMount()) mount->ResumeRequests();
     node_.GetFileSystem().CancelHandover();
     Log(LogLevel::kInfo, "the restart is delayed: {}", *obstacle);
+    // Calls must not wait that long again and again.
+    if (loop_.GetTime() - start_time >= kReservationTimeout && ++long_attempt_count == 2) break;
   }
   co_return MakeError(ErrorCode::kTimeout, "{}", *obstacle);
 }
@@ -124,6 +130,30 @@ Task<Result<>> Restarter::WaitForDeparture() {
                         reasons);
   }
   co_return {};
+}
+
+// Calls continue meanwhile.
+Task<> Restarter::ReserveOpenFiles() {
+  if (mount_.FindConnectedMount() == nullptr) co_return;
+  fs::NodeFileSystem& file_system = node_.GetFileSystem();
+  std::ignore = file_system.AdvanceHandover();
+  co_await PollUntil([&] { return !file_system.IsReservingFiles(); }, kReservationTimeout);
+}
+
+Task<std::optional<std::string>> Restarter::RunAttempt() {
+  Duration drain_time{};
+  Duration reservation_time{};
+  for (;;) {
+    std::optional<std::string> obstacle = AdvanceHandover();
+    if (is_stopping_) co_return "the node is stopping";
+    if (!obstacle || drain_time >= kAttemptTimeout || reservation_time >= kReservationTimeout) {
+      co_return obstacle;
+    }
+    Duration& spent_time = node_.GetFileSystem().IsReservingFiles() ? reservation_time : drain_time;
+    const TimePoint start_time = loop_.GetTime();
+    co_await Sleep(kPollInterval);
+    spent_time += loop_.GetTime() - start_time;
+  }
 }
 
 Task<> Restarter::PollUntil(std::function<bool()> predicate, Duration timeout) {

@@ -32,6 +32,10 @@ class Restarter {
   Task<Result<>> RunRestart(host::Path program, host::Path config_path);
   // On success, the node counts as leaving until Node::CancelDeparture.
   Task<Result<>> WaitForDeparture();
+  Task<> ReserveOpenFiles();
+  // Polls AdvanceHandover until it returns nullopt or a timeout passes, and returns its last
+  // result.
+  Task<std::optional<std::string>> RunAttempt();
   // Returns when `predicate` holds, after `timeout`, or when the node is stopping.
   Task<> PollUntil(std::function<bool()> predicate, Duration timeout);
   // Returns nullopt if the state can be saved now, and otherwise what it waits for.

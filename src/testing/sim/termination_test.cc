@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "fs/pending_work.h"
+#include "sim/restart_steps.h"
 #include "sim/snapshot_farm.h"
 
 namespace wutong::sim {
@@ -10,7 +11,7 @@ namespace {
 using cluster::SnapshotPhase;
 
 constexpr size_t kStorageNodeCount = 5;
-constexpr size_t kNodeCount = kStorageNodeCount + 20;
+constexpr size_t kNodeCount = kStorageNodeCount + 30;
 constexpr size_t kWriter = 3;
 
 class TerminationFarm : public SnapshotFarm {
@@ -21,11 +22,11 @@ class TerminationFarm : public SnapshotFarm {
                       .are_diskless_nodes_ephemeral = true}) {}
 
   // Terminates the first node at once. Returns how long `has_ended` has taken to hold.
-  Duration TerminateNodesUntil(const std::function<bool()>& has_ended) {
+  Duration TerminateNodesUntil(const std::function<bool()>& has_ended, Duration interval = 2s) {
     const Duration start_time = GetSimulator().GetTime();
     while (next_index_ < kNodeCount) {
       KillNode(next_index_++, /*is_power_loss=*/true);
-      if (GetSimulator().RunUntil(has_ended, 2s)) break;
+      if (GetSimulator().RunUntil(has_ended, interval)) break;
     }
     return GetSimulator().GetTime() - start_time;
   }
@@ -102,6 +103,27 @@ TEST(TerminationTest, PendingWorkHasOrphansOfNodesThatNeverAnswer) {
   EXPECT_LT(farm.TerminateNodesUntil([&] { return work->has_value(); }), 5s);
   EXPECT_THAT(farm.WaitForCall(work).value().orphans, testing::IsSupersetOf(orphans));
   farm.ExpectClean();
+}
+
+// Each fence advances the tick by which the reservation expires.
+TEST(TerminationTest, RestartReservesFilesWithinOneFence) {
+  for (const Duration interval : {2000ms, 300ms}) {
+    SCOPED_TRACE(interval / 1ms);
+    TerminationFarm farm;
+    farm.Call(0, &PathClient::WriteFile, "/scene", "old");
+    const fs::HandleId handle = farm.Call(kWriter, &PathClient::Open, "/scene", O_RDONLY);
+    const Duration start_time = farm.GetSimulator().GetTime();
+    farm.TerminateNodesUntil([&] { return farm.GetSimulator().GetTime() > start_time + 3s; },
+                             interval);
+    Buffer saved;
+    farm.GetMachine(kWriter).GetScope().Spawn(SaveFilesAndLeave(*farm.GetNode(kWriter), saved));
+    ASSERT_LT(farm.TerminateNodesUntil([&] { return !saved.empty(); }, interval), 4s);
+    farm.RunFor(1s);
+    farm.KillNode(kWriter);
+    farm.Call(0, &PathClient::Unlink, "/scene");
+    StartWithSavedFiles(farm, kWriter, saved);
+    EXPECT_EQ(farm.Call(kWriter, &PathClient::Read, handle, 0, 3), "old");
+  }
 }
 
 }  // namespace

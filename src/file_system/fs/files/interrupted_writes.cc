@@ -227,7 +227,7 @@ Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
     co_return MakeError(ErrorCode::kInvalidArgument, "position {} is past the end of the list",
                         query.position);
   }
-  // A scan finds a record only once it is home. While a recovery is pending, this fails, and the
+  // A scan finds a record only once it is home. If a log cannot be recovered, this fails, and the
   // list is incomplete in any case.
   if (query.position == 0) std::ignore = co_await CollectPendingWork(session.membership);
   const BlockRange range = kInterruptedWriteRange.GetSuffix(kInterruptedWriteRange.first +

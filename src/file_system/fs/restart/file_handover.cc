@@ -15,7 +15,7 @@ constexpr size_t kMaxReservedInodeCount = 1024;
 constexpr size_t kMaxReservedRangeCount = 256;
 // The next process needs the rest of the reservation's lifetime.
 constexpr uint64_t kMinRemainingTicks = 20;
-constexpr Duration kAnnouncementTimeout = 5s;
+constexpr uint64_t kRenewalMarginTicks = 5;  // For the drain that follows the announcement.
 
 const RestartReservation& GetOwnReservation(const cluster::Membership& membership) {
   return membership.GetMap().nodes.at(membership.GetNodeId()).restart;
@@ -56,18 +56,6 @@ cluster::ReservedFiles ListReservedFiles(const Session& session) {
   files.covers_all_ranges = files.ranges.size() > kMaxReservedRangeCount;
   if (files.covers_all_ranges) files.ranges.clear();
   return files;
-}
-
-// A node frees a file without asking a master, so each must know the reservation. A handler starts
-// only once its node has the sender's epoch.
-Task<bool> AnnounceEpoch(cluster::Membership& membership) {
-  std::vector<rpc::ResponseTask<file_lock::ReportRequest>> calls;
-  for (const auto& [id, node] : membership.GetMap().nodes) {
-    if (node.incarnation == 0) continue;
-    calls.push_back(
-        membership.Call(id, file_lock::ReportRequest{}, {.timeout = kAnnouncementTimeout}));
-  }
-  co_return (co_await WhenAllSucceed(std::move(calls))).has_value();
 }
 
 SavedFile SaveFile(const Session& session, const OpenFile& file) {
@@ -170,11 +158,14 @@ std::optional<std::string> FileHandover::AdvanceHandover() {
                        cluster::kRestartFeatureLevel);
   }
   if (reservation_mutex_.IsIdle()) scope.Spawn(ReserveFiles(std::move(files)));
-  return "a controller or another node has not confirmed the reservation of the open files";
+  return fmt::format("the reservation of the open files is not confirmed: {}",
+                     announcement_ ? announcement_->DescribePending(session_.membership.GetMap())
+                                   : "no controller has answered");
 }
 
 void FileHandover::CancelHandover() {
   if (std::exchange(has_requested_reservation_, false)) {
+    cancelled_.NotifyAll();
     session_.membership.GetScope().Spawn(CancelReservation());
   }
 }
@@ -224,9 +215,28 @@ Task<> FileHandover::ReserveFiles(cluster::ReservedFiles files) {
   const Semaphore::Permit permit = co_await reservation_mutex_.Acquire();
   announced_files_.reset();
   if (co_await session_.membership.ChangeMap(cluster::ReserveForRestart{files}) &&
-      co_await AnnounceEpoch(session_.membership)) {
+      has_requested_reservation_ && co_await AnnounceReservation(files)) {
     announced_files_ = std::move(files);
   }
+}
+
+// A node frees a file without asking a master, so each must know the reservation. A handler starts
+// only once its node has the sender's epoch.
+Task<bool> FileHandover::AnnounceReservation(cluster::ReservedFiles files) {
+  cluster::Membership& membership = session_.membership;
+  const uint64_t expiry_tick = GetOwnReservation(membership).expiry_tick;
+  const auto wait_for_cancellation = [this]() -> Task<> { co_await cancelled_.Wait(); };
+  announcement_.emplace(membership.GetMap(), cluster::EndState::kFenced);
+  const auto has_ended =
+      co_await RunUntil(cluster::RunBarrier(membership, *announcement_, file_lock::ReportRequest{}),
+                        wait_for_cancellation());
+  announcement_.reset();
+  if (!has_ended || !has_requested_reservation_) co_return false;
+  if (expiry_tick >= membership.GetTick() + kMinRemainingTicks + kRenewalMarginTicks)
+    co_return true;
+  // Each fence advances the tick. A renewal needs no barrier if no epoch lacks the reservation.
+  co_return co_await membership.ChangeMap(cluster::ReserveForRestart{std::move(files)}) &&
+      membership.GetMap().tick < expiry_tick;
 }
 
 Task<> FileHandover::CancelReservation() {

@@ -1,6 +1,7 @@
 // Passes the open files and their locks from one process of a node to the next.
 #pragma once
 
+#include "cluster/barrier.h"
 #include "fs/restart/saved_files.h"
 #include "fs/session.h"
 
@@ -11,8 +12,9 @@ class FileHandover {
  public:
   explicit FileHandover(Session& session) : session_(session) {}
 
-  // These three implement the methods of NodeFileSystem.
+  // These implement the methods of NodeFileSystem.
   std::optional<std::string> AdvanceHandover();
+  bool IsReservingFiles() const { return !reservation_mutex_.IsIdle(); }
   void CancelHandover();
   SavedFiles SaveFiles() const;
 
@@ -20,6 +22,7 @@ class FileHandover {
   Task<> FlushFiles();
   Task<> RegisterProgramWriters();
   Task<> ReserveFiles(cluster::ReservedFiles files);
+  Task<bool> AnnounceReservation(cluster::ReservedFiles files);
   Task<> CancelReservation();
   bool IsReserved(const cluster::ReservedFiles& files) const;
 
@@ -28,6 +31,8 @@ class FileHandover {
   Semaphore reservation_mutex_;  // Orders the requests for it.
   bool has_requested_reservation_ = false;
   std::optional<cluster::ReservedFiles> announced_files_;  // Every live node has that reservation.
+  std::optional<cluster::BarrierState> announcement_;      // While it runs.
+  Condition cancelled_;
 };
 
 // Whether the expiry of the reservation would lose a lock. That of a writer is only taken again.
