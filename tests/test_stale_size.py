@@ -20,7 +20,7 @@ def test_sendfile_has_append_that_peer_has_closed(directories, tmp_path, is_quie
 
 
 @pytest.mark.xfail(reason="the node corrects the size of an idle descriptor once per second",
-                   raises=AssertionError)
+                   raises=AssertionError, strict=True)
 def test_sendfile_has_append_to_file_that_peer_keeps_open(directories, tmp_path):
     with ((directories[1] / "log").open("ab", buffering=0) as log,
           (directories[0] / "log").open("rb") as source, (tmp_path / "copy").open("wb") as copy):
