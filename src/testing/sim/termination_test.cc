@@ -53,6 +53,7 @@ TEST_P(SnapshotTerminationTest, EachPhaseWaitsForItsOwnParticipants) {
   EXPECT_LT(farm.TerminateNodesUntil([&] { return creation->has_value(); }), 12s);
   ASSERT_TRUE(farm.WaitForCall(creation));
   farm.Call(kWriter, &PathClient::WriteFile, "/frame", "new");
+  ASSERT_TRUE(farm.TryRequest(fs::ListSnapshotsRequest{}));  // As each reader does first.
   EXPECT_EQ(farm.Read(1, "/frame"), "old");
 }
 
