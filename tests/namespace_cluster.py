@@ -76,6 +76,10 @@ class NamespaceCluster(LocalCluster):
             add chain ip faults input {{ type filter hook input priority 0; }}
             add rule ip faults input iifname eth0 {rule}""")
 
+    def drop_new_connections(self, index):
+        """The node keeps its connections, but opens and accepts none, so no relay can serve it."""
+        self.add_input_rule(index, "tcp flags & syn == syn drop")
+
     @contextlib.contextmanager
     def limit_receive_rates(self, bytes_per_second):
         """The queues are short, so that heartbeats are not late."""

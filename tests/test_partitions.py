@@ -135,6 +135,8 @@ def test_one_way_partition_evicts_only_faulty_node(namespace_cluster, direction)
         destinations.remove(cluster.get_active_controller())
     load = RecordedLoad(cluster, clients_per_node=1)
     with load.run_clients(), load.record_fault(direction, [4]):
+        if direction == "outgoing_except_to_controller":
+            cluster.drop_new_connections(4)
         cluster.drop_packets(*((others, [4]) if direction == "incoming" else ([4], destinations)))
         wait_until(lambda: list_members(cluster, 0) == set(others))
         verify_files(cluster.mounts[1], publish_files(cluster.mounts[2], "during"))
@@ -143,17 +145,39 @@ def test_one_way_partition_evicts_only_faulty_node(namespace_cluster, direction)
     assert load.check_results(), load.failure_summary
 
 
-def test_path_that_drops_large_packets_evicts_one_end(namespace_cluster):
-    cluster = namespace_cluster
+def test_node_that_drops_large_packets_is_evicted(namespace_cluster):
+    cluster, others = namespace_cluster, [0, 1, 2, 3]
     load = RecordedLoad(cluster, clients_per_node=1)
-    with load.run_clients(), load.record_fault("wrong_mtu", [3, 4]):
-        cluster.drop_packets([3], [4], min_size=1400)
-        wait_until(lambda: list_members(cluster, 0) in ({0, 1, 2, 3}, {0, 1, 2, 4}))
-        members = list_members(cluster, 0)
-        verify_files(cluster.mounts[1], publish_files(cluster.mounts[max(members)], "during"))
-        assert list_members(cluster, 0) == members
+    with load.run_clients(), load.record_fault("wrong_mtu", [4]):
+        cluster.drop_packets([4], others, min_size=1400)
+        wait_until(lambda: list_members(cluster, 0) == set(others))
+        verify_files(cluster.mounts[1], publish_files(cluster.mounts[3], "during"))
+        assert list_members(cluster, 0) == set(others)
         cluster.heal_network()
-    assert [cluster.get_metrics(index)["node_incarnations_total"] for index in members] == [1] * 4
+    assert [cluster.get_metrics(index)["node_incarnations_total"] for index in others] == [1] * 4
+    assert load.check_results(), load.failure_summary
+
+
+@pytest.mark.parametrize("fault", ["large_packets_of_one_link", "outgoing_except_to_controller"])
+def test_broken_links_are_relayed_until_they_work(namespace_cluster, fault):
+    cluster = namespace_cluster
+
+    def get_metric_values(name):
+        return [cluster.get_metrics(index).get(name, 0) for index in range(5)]
+
+    load = RecordedLoad(cluster, clients_per_node=1)
+    with load.run_clients():  # No fault is recorded, so no call may fail.
+        if fault == "large_packets_of_one_link":
+            cluster.drop_packets([3], [4], min_size=1400)
+        else:
+            cluster.drop_packets([4], {0, 1, 2, 3} - {cluster.get_active_controller()})
+        for writer, reader in [(3, 4), (4, 3)]:
+            files = publish_files(cluster.mounts[writer], f"from{writer}")
+            verify_files(cluster.mounts[reader], files)
+        wait_until(lambda: any(get_metric_values("rpc_tunnel_bytes_total")))
+        cluster.heal_network()
+        wait_until(lambda: not any(get_metric_values("rpc_tunnels")))
+    assert get_metric_values("node_incarnations_total") == [1] * 5
     assert load.check_results(), load.failure_summary
 
 

@@ -43,12 +43,13 @@ ResponseTask<RouteProbeRequest> RelayService::AnswerProbe(RouteProbeRequest requ
   if (has_route_(destination)) {
     co_return MakeError(ErrorCode::kUnavailable, "the relay has no direct link to {}", destination);
   }
+  const ProbeKey key(destination, !request.padding.empty());
   std::shared_ptr<SharedProbe> probe;
-  if (const auto entry = probes_.find(destination); entry != probes_.end()) {
+  if (const auto entry = probes_.find(key); entry != probes_.end()) {
     probe = entry->second;
   } else if (probe_tokens_.TryTakeToken(loop_.GetTime())) {
-    probe = probes_[destination] = std::make_shared<SharedProbe>();
-    scope_.Spawn(RunSharedProbe(destination, probe));
+    probe = probes_[key] = std::make_shared<SharedProbe>();
+    scope_.Spawn(RunSharedProbe(key, probe));
   } else {
     co_return MakeError(ErrorCode::kUnavailable, "the relay forwards only {} probes a second",
                         1s / kProbeInterval);
@@ -58,10 +59,12 @@ ResponseTask<RouteProbeRequest> RelayService::AnswerProbe(RouteProbeRequest requ
   co_return MakeError(ErrorCode::kUnavailable, "{} does not answer the relay", destination);
 }
 
-Task<> RelayService::RunSharedProbe(Address destination, std::shared_ptr<SharedProbe> probe) {
-  probe->is_answered = co_await pool_.SendProbe(pool_.GetChannel(destination, Channel::kForeground),
-                                                {}, RouteProbeRequest::kLargeSize, kProbeTimeout);
-  probes_.erase(destination);
+Task<> RelayService::RunSharedProbe(ProbeKey key, std::shared_ptr<SharedProbe> probe) {
+  const auto& [destination, is_large] = key;
+  probe->is_answered =
+      co_await pool_.SendProbe(pool_.GetChannel(destination, Channel::kForeground), {},
+                               is_large ? RouteProbeRequest::kLargeSize : 0, kProbeTimeout);
+  probes_.erase(key);
   probe->completed.Set();
 }
 

@@ -24,13 +24,14 @@ class RelayService {
   Task<Result<>> RunTunnel(PeerLink link);
 
  private:
+  using ProbeKey = std::pair<Address, bool>;  // The destination, and whether the probe is large.
   struct SharedProbe {
     bool is_answered = false;
     Event completed;
   };
 
   Result<> CheckDestination(const Address& destination);
-  Task<> RunSharedProbe(Address destination, std::shared_ptr<SharedProbe> probe);
+  Task<> RunSharedProbe(ProbeKey key, std::shared_ptr<SharedProbe> probe);
   Task<Result<>> CopyFrames(PeerSession* session, Connection& source, Connection& target);
 
   EventLoop& loop_;
@@ -40,7 +41,7 @@ class RelayService {
   int64_t tunnel_count_ = 0;
   TokenBucket probe_tokens_;
   // All callers of a dead node ask about it at once.
-  std::map<Address, std::shared_ptr<SharedProbe>> probes_;
+  std::map<ProbeKey, std::shared_ptr<SharedProbe>> probes_;
   TaskScope scope_;
 };
 

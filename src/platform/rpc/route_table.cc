@@ -17,10 +17,16 @@ constexpr int kForegroundSilenceCount = 2;
 // The answers to heartbeats are up to 700 ms apart.
 constexpr Duration kOtherSilenceInterval = 250ms;
 constexpr int kOtherSilenceCount = 3;
+// After a search has asked relays about a path that was only slow.
+constexpr Duration kSearchPause = 1s;
 
 // The present path has this long to answer before relays are asked, and before one is used.
 constexpr Duration kAnswerDelay = 125ms;
-constexpr int kRoundTripsPerAnswerDelay = 4;
+// A new connection needs three round trips, and those of a saturated link vary widely.
+constexpr int kRoundTripsPerAnswerDelay = 8;
+constexpr int kAnswerDelaysPerTimeout = 4;
+// A path that answers a small probe in this time has no queue that could delay a large one.
+constexpr Duration kMaxIdleAnswerTime = 20ms;
 // A peer that resumes answers its own connections first, and then needs no further handshake.
 constexpr Duration kResumeDelay = 25ms;
 constexpr Duration kProbeTimeout = 3s;
@@ -42,6 +48,10 @@ constexpr Duration kDirectProbeInterval = 2s;
 constexpr Duration kTunnelDrainTimeout = 2s;
 constexpr Duration kTunnelDrainInterval = 20ms;
 constexpr Duration kLogInterval = 10s;
+
+Duration ComputeAnswerDelay(Duration round_trip) {
+  return std::max(kAnswerDelay, kRoundTripsPerAnswerDelay * round_trip);
+}
 
 Error MakeRouteChangeError() { return {ErrorCode::kUnavailable, "the route has changed"}; }
 
@@ -93,31 +103,39 @@ Task<> RouteTable::RunSearch(ChannelPath path, std::shared_ptr<RemoteChannel> si
   search.old_relay = GetRelay(search.path.peer);
   if (silent_channel) {
     search.frame_count = silent_channel->GetReceivedFrameCount();
-    co_await RunUntil(ReplaceSilentPath(search), WaitForAnswer(silent_channel, 0));
+    co_await RunUntil(ReplaceSilentPath(search), WaitForAnswer(silent_channel));
   } else {
     co_await ReplaceSilentPath(search);
   }
+  const bool is_slow = search.is_route_answered || HasReceivedFrame(search);
+  silent_channel = search.silent_channel = nullptr;
+  if (is_slow && search.token_count > 0) co_await Sleep(kSearchPause);
   searched_peers_.erase(search.path.peer);
 }
 
+bool RouteTable::HasReceivedFrame(const Search& search) {
+  return search.silent_channel &&
+         search.silent_channel->GetReceivedFrameCount() != search.frame_count;
+}
+
 bool RouteTable::IsSearchObsolete(const Search& search) {
-  return (search.silent_channel &&
-          search.silent_channel->GetReceivedFrameCount() != search.frame_count) ||
-         GetRelay(search.path.peer) != search.old_relay ||
+  return HasReceivedFrame(search) || GetRelay(search.path.peer) != search.old_relay ||
          !pool_.GetRelayDirectory().members.contains(search.path.peer);
 }
 
-// Never returns if the probe fails.
-Task<> RouteTable::WaitForAnswer(std::shared_ptr<RemoteChannel> remote, size_t probe_size) {
-  if (!co_await pool_.SendProbe(std::move(remote), {}, probe_size, Duration::max())) {
+// Never returns if the connection fails.
+Task<> RouteTable::WaitForAnswer(std::shared_ptr<RemoteChannel> remote) {
+  if (!co_await pool_.SendProbe(std::move(remote), {}, 0, Duration::max())) {
     co_await std::suspend_always();
   }
 }
 
 // On another connection, because a large frame can occupy the silent one for seconds.
-Task<> RouteTable::WaitForAnswerOnRoute(const Search& search) {
-  return WaitForAnswer(pool_.GetChannel(search.path.peer, Channel::kPathProbe),
-                       RouteProbeRequest::kLargeSize);
+Task<> RouteTable::WaitForAnswerOnRoute(const Search& search, size_t probe_size) {
+  while (!co_await pool_.SendProbe(pool_.GetChannel(search.path.peer, Channel::kPathProbe), {},
+                                   probe_size, Duration::max())) {
+    co_await Sleep(kAnswerDelay / 2);
+  }
 }
 
 Task<> RouteTable::ReplaceSilentPath(Search& search) {
@@ -130,33 +148,39 @@ Task<> RouteTable::ReplaceSilentPath(Search& search) {
   }
   // The peer has opened this connection on a route of its own, or this endpoint's has ended.
   if (search.silent_channel && search.path.relay != search.old_relay &&
-      co_await RunWithTimeout(WaitForAnswerOnRoute(search), 2 * kAnswerDelay)) {
+      co_await RunWithTimeout(WaitForAnswerOnRoute(search, 0), 2 * kAnswerDelay)) {
     co_await Sleep(kResumeDelay);
     if (!IsSearchObsolete(search)) search.silent_channel->Close(MakeRouteChangeError());
     co_return;
   }
 
-  co_await FindRelay(search);
+  // Small probes add little to a saturated link.
+  co_await FindRelay(search, 0);
   if (!search.relay) co_return;
   co_await Sleep(kResumeDelay);
   if (IsSearchObsolete(search)) co_return;
+  const TimePoint start_time = loop_.GetTime();
   std::optional<Result<PeerLink>> link =
-      co_await RunUntil(OpenRouteAfterDelay(search), WaitForAnswerOnRoute(search));
-  if (!link) {
-    // The path works, so the channel is probably transferring a large frame.
-    if (search.silent_channel)
-      search.silent_channel->silent_interval_count = -4 * kOtherSilenceCount;
-    co_return;
+      co_await RunUntil(OpenRouteAfterDelay(search, ComputeAnswerDelay(search.round_trip)),
+                        WaitForAnswerOnRoute(search, 0));
+  // Small packets pass, but the path may have a wrong MTU. A slow one gets no further load here.
+  if (!link && search.relay && !IsSearchObsolete(search) &&
+      loop_.GetTime() - start_time <= kMaxIdleAnswerTime) {
+    link = co_await RunUntil(OpenRouteAfterDelay(search, kAnswerDelay),
+                             WaitForAnswerOnRoute(search, RouteProbeRequest::kLargeSize));
   }
-  if (!*link) co_return;
+  search.is_route_answered = !link;
+  if (!link || !*link) co_return;
   // A faulty node must replace many paths at once. The limit is for the searches that gain nothing.
   probe_tokens_.ReturnTokens(search.token_count);
   if (GetRelay(peer) != search.old_relay) co_return;
   ChangeRoute(peer, *search.relay);
-  pool_.AdoptLink({peer, search.path.channel, *search.relay}, **std::move(link));
+  pool_.AdoptLink({peer, Channel::kForeground, *search.relay}, **std::move(link));
 }
 
-Task<> RouteTable::FindRelay(Search& search) {
+Task<> RouteTable::FindRelay(Search& search, size_t probe_size) {
+  search.relay.reset();
+  search.probed_relays.clear();
   TaskScope probes(loop_);
   for (const SearchRound& round : kSearchRounds) {
     if (search.relay || IsSearchObsolete(search)) break;
@@ -177,7 +201,7 @@ Task<> RouteTable::FindRelay(Search& search) {
       }
       ++search.token_count;
       search.probed_relays.insert(relays[index]);
-      probes.Spawn(ProbeRelay(search, relays[index], index < fallback_relays.size()));
+      probes.Spawn(ProbeRelay(search, relays[index], index < fallback_relays.size(), probe_size));
     }
     co_await search.relay_found.WaitUntil(loop_.GetTime() + round.duration);
   }
@@ -210,34 +234,45 @@ std::vector<Address> RouteTable::SelectRelays(const Search& search,
   return selected;
 }
 
-Task<> RouteTable::ProbeRelay(Search& search, Address relay, bool is_fallback) {
+Task<bool> RouteTable::AskRelay(const Search& search, Address relay, bool is_fallback,
+                                size_t probe_size) {
   ++loop_.GetMetrics().GetValue("rpc_relay_probes_total");
-  const Address& peer = search.path.peer;
-  // A dead peer then costs a fallback relay no handshake. A large probe could block heartbeats.
-  if (is_fallback && !co_await pool_.SendProbe(pool_.GetChannel(relay, Channel::kControl), peer, 0,
-                                               kProbeTimeout)) {
-    co_return;
-  }
+  // A large packet that is dropped would block the heartbeats behind it.
+  const Channel fallback_channel = probe_size == 0 ? Channel::kControl : Channel::kPathProbe;
+  return pool_.SendProbe(
+      pool_.GetChannel(relay, is_fallback ? fallback_channel : Channel::kForeground),
+      search.path.peer, probe_size, kProbeTimeout);
+}
+
+Task<> RouteTable::ProbeRelay(Search& search, Address relay, bool is_fallback, size_t probe_size) {
   const TimePoint start_time = loop_.GetTime();
-  const Channel channel = is_fallback ? Channel::kPathProbe : Channel::kForeground;
-  if (!co_await pool_.SendProbe(pool_.GetChannel(relay, channel), peer,
-                                RouteProbeRequest::kLargeSize, kProbeTimeout) ||
-      search.relay) {
-    co_return;
-  }
+  if (!co_await AskRelay(search, relay, is_fallback, probe_size) || search.relay) co_return;
   search.relay = std::move(relay);
   search.round_trip = loop_.GetTime() - start_time;
+  search.is_fallback = is_fallback;
   search.relay_found.NotifyAll();
 }
 
-Task<Result<PeerLink>> RouteTable::OpenRouteAfterDelay(const Search& search) {
-  co_await Sleep(std::max(kAnswerDelay, kRoundTripsPerAnswerDelay * search.round_trip));
-  if (IsSearchObsolete(search)) co_return std::unexpected(MakeRouteChangeError());
+Task<Result<PeerLink>> RouteTable::OpenRouteAfterDelay(Search& search, Duration delay) {
+  co_await Sleep(delay);
+  if (!IsSearchObsolete(search) &&
+      !(co_await RunWithTimeout(
+            AskRelay(search, *search.relay, search.is_fallback, RouteProbeRequest::kLargeSize),
+            ComputeAnswerDelay(search.round_trip)))
+           .value_or(false)) {
+    co_await FindRelay(search, RouteProbeRequest::kLargeSize);
+  }
+  if (!search.relay || IsSearchObsolete(search)) {
+    co_return MakeError(ErrorCode::kUnavailable, "the search has ended without a relay");
+  }
+  const Address& relay = *search.relay;
+  const Duration timeout = kAnswerDelaysPerTimeout * ComputeAnswerDelay(search.round_trip);
+  // Only a foreground connection names its client, so that the peer can change its route too.
   std::optional<Result<PeerLink>> link = co_await RunWithTimeout(
-      pool_.OpenNewRoute({search.path.peer, search.path.channel, *search.relay}),
-      4 * std::max(kAnswerDelay, kRoundTripsPerAnswerDelay * search.round_trip));
+      pool_.OpenNewRoute({search.path.peer, Channel::kForeground, relay}), timeout);
   if (link) co_return *std::move(link);
-  co_return MakeError(ErrorCode::kTimeout, "no handshake through {}", *search.relay);
+  co_return MakeError(ErrorCode::kTimeout, "no handshake through {} within {} ms", relay,
+                      timeout / 1ms);
 }
 
 void RouteTable::ChangeRoute(const Address& peer, const Address& relay) {

@@ -44,25 +44,29 @@ class RouteTable {
     std::shared_ptr<RemoteChannel> silent_channel;  // Null after a failure to connect.
     uint64_t frame_count = 0;                       // Of that channel, at the start.
     Address old_relay;
-    std::set<Address> probed_relays;
+    std::set<Address> probed_relays;  // By the present FindRelay.
     int token_count = 0;
     std::optional<Address> relay;  // The first that has reached the peer.
     Duration round_trip{};         // Of that probe.
+    bool is_fallback = false;
+    bool is_route_answered = false;  // A new connection on the present route has worked.
     Condition relay_found;
   };
 
   void StartSearch(const ChannelPath& path, std::shared_ptr<RemoteChannel> silent_channel);
   Task<> RunSearch(ChannelPath path, std::shared_ptr<RemoteChannel> silent_channel);
+  static bool HasReceivedFrame(const Search& search);
   bool IsSearchObsolete(const Search& search);
-  Task<> WaitForAnswer(std::shared_ptr<RemoteChannel> remote, size_t probe_size);
-  Task<> WaitForAnswerOnRoute(const Search& search);
+  Task<> WaitForAnswer(std::shared_ptr<RemoteChannel> remote);
+  Task<> WaitForAnswerOnRoute(const Search& search, size_t probe_size);
   Task<> ReplaceSilentPath(Search& search);
-  Task<> FindRelay(Search& search);
+  Task<> FindRelay(Search& search, size_t probe_size);
   // Returns up to `count` of `relays` at random, but first those with an open `channel`.
   std::vector<Address> SelectRelays(const Search& search, const std::vector<Address>& relays,
                                     Channel channel, size_t count);
-  Task<> ProbeRelay(Search& search, Address relay, bool is_fallback);
-  Task<Result<PeerLink>> OpenRouteAfterDelay(const Search& search);
+  Task<bool> AskRelay(const Search& search, Address relay, bool is_fallback, size_t probe_size);
+  Task<> ProbeRelay(Search& search, Address relay, bool is_fallback, size_t probe_size);
+  Task<Result<PeerLink>> OpenRouteAfterDelay(Search& search, Duration delay);
 
   // Fails the pending calls to `peer`.
   void ChangeRoute(const Address& peer, const Address& relay);

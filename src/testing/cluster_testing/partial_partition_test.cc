@@ -14,6 +14,10 @@ Task<> CallRepeatedly(Membership& membership, NodeId peer) {
   }
 }
 
+Task<> CallUntilAnswered(Membership& membership, NodeId peer) {
+  while (!co_await membership.Call(peer, ReachabilityProbeRequest{})) co_await Sleep(100ms);
+}
+
 class PartialPartitionTest : public testing::TestWithParam<uint64_t> {
  protected:
   static constexpr size_t kNodeCount = 5;
@@ -40,6 +44,7 @@ class PartialPartitionTest : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(PartialPartitionTest, StandbyReplacesControllerThatTwoNodesCannotReach) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   for (const size_t index : {3, 4}) DropFrames(index, active_);
   simulator_.RunFor(2min);
   EXPECT_NE(cluster_.FindActiveController(), active_);
@@ -66,6 +71,7 @@ TEST_P(PartialPartitionTest, NodesThatReceiveNothingAreFencedAndEndFewTerms) {
 }
 
 TEST_P(PartialPartitionTest, EvictsFaultyNodeThatCallsOnlyOnePeer) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   for (size_t index = 0; index < 4; ++index) {
     if (index != active_) DropFrames(4, index);
   }
@@ -74,6 +80,26 @@ TEST_P(PartialPartitionTest, EvictsFaultyNodeThatCallsOnlyOnePeer) {
   simulator_.RunFor(1min);
   for (size_t index = 0; index < kNodeCount; ++index)
     EXPECT_EQ(IsFenced(index), index == 4) << index;
+}
+
+TEST_P(PartialPartitionTest, RelaysHeartbeatsOfNodesThatCannotReachController) {
+  for (const size_t index : {3, 4}) DropFrames(index, active_);
+  const auto lacks_lease = [&] {
+    return !cluster_.GetMembership(3).HasLease() || !cluster_.GetMembership(4).HasLease();
+  };
+  EXPECT_FALSE(cluster_.WaitUntil(lacks_lease, 2min));
+}
+
+TEST_P(PartialPartitionTest, RelaysCallsOfNodeThatReachesOnlyController) {
+  for (size_t index = 0; index < 4; ++index) {
+    if (index != active_) DropFrames(4, index);
+  }
+  Membership& faulty = cluster_.GetMembership(4);
+  const NodeId peer = cluster_.GetMembership(3).GetNodeId();
+  cluster_.RunTask(4, CallUntilAnswered(faulty, peer), 6s);
+  faulty.GetScope().Spawn(CallRepeatedly(faulty, peer));
+  simulator_.RunFor(1min);
+  for (size_t index = 0; index < kNodeCount; ++index) EXPECT_FALSE(IsFenced(index)) << index;
 }
 
 TEST_P(PartialPartitionTest, NewControllerRelaysEarlierEmptyReports) {
@@ -129,39 +155,48 @@ Duration MeasureRackPartition(bool has_failure_domains) {
   simulator.RunFor(5s);
   // The first rack has the controllers, and reaches both others.
   std::vector<std::pair<Incarnation, Incarnation>> pairs;
+  std::set<Incarnation> answered_callers;
+  const auto call_peer = [&](Membership& membership, NodeId peer) -> Task<> {
+    co_await CallUntilAnswered(membership, peer);
+    answered_callers.insert(membership.GetIncarnation());
+  };
   for (size_t caller = kRackSize; caller < 2 * kRackSize; ++caller) {
     for (size_t peer = 2 * kRackSize; peer < 3 * kRackSize; ++peer) {
       simulator.Partition(cluster.GetMachine(caller), cluster.GetMachine(peer));
     }
     Membership& membership = cluster.GetMembership(caller);
     const Membership& peer = cluster.GetMembership(caller + kRackSize);
-    membership.GetScope().Spawn(CallRepeatedly(membership, peer.GetNodeId()));
+    membership.GetScope().Spawn(call_peer(membership, peer.GetNodeId()));
     pairs.emplace_back(membership.GetIncarnation(), peer.GetIncarnation());
   }
   const Duration start_time = simulator.GetTime();
-  // A caller keeps its locks until one end of its call is fenced.
+  // A caller keeps its locks until its call is answered, or one end is fenced.
   const auto is_call_pending = [&](const auto& pair) {
-    return cluster.GetLatestMap().IsLive(pair.first) && cluster.GetLatestMap().IsLive(pair.second);
+    return !answered_callers.contains(pair.first) && cluster.GetLatestMap().IsLive(pair.first) &&
+           cluster.GetLatestMap().IsLive(pair.second);
   };
   EXPECT_TRUE(cluster.WaitUntil([&] { return std::ranges::none_of(pairs, is_call_pending); }, 20s));
   std::set<std::string> fenced_domains;
   for (const auto& [id, node] : cluster.GetLatestMap().nodes) {
     if (node.incarnation == 0) fenced_domains.insert(node.failure_domain);
   }
-  EXPECT_TRUE(!has_failure_domains || fenced_domains.size() == 1);
+  if (IsRuleEnabled("calls_are_relayed")) {
+    EXPECT_TRUE(fenced_domains.empty());
+  } else {
+    EXPECT_TRUE(!has_failure_domains || fenced_domains.size() == 1);
+  }
   return simulator.GetTime() - start_time;
 }
 
 TEST(RackPartitionTest, EvictsOneSideWithinSixSeconds) {
+  const ScopedRuleRemoval relay_removal("calls_are_relayed");
   EXPECT_LT(MeasureRackPartition(/*has_failure_domains=*/true), 6s);
   const ScopedRuleRemoval removal("cut_is_no_congestion");
   EXPECT_GT(MeasureRackPartition(/*has_failure_domains=*/true), 6s);
 }
 
-// An open bug: the controller takes the cut for congestion, and postpones its evictions.
 TEST(RackPartitionTest, DelaysCallByUnderSixSecondsWithoutFailureDomains) {
-  const Duration delay = MeasureRackPartition(/*has_failure_domains=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 6s), "delay");
+  EXPECT_LT(MeasureRackPartition(/*has_failure_domains=*/false), 6s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PartialPartitionTest, testing::Range<uint64_t>(1, 21));

@@ -88,6 +88,20 @@ class PeerCallTest : public testing::TestWithParam<uint64_t> {
     membership.GetScope().Spawn(SendBulkCalls(membership, std::move(peers)));
   }
 
+  // Each of `senders` must complete a large call within 6 s, and nobody may be fenced.
+  void ExpectCallsAreRelayed(const std::vector<size_t>& senders, size_t receiver) {
+    for (const size_t sender : senders) StartBulkCalls(sender, {ids_[receiver]});
+    simulator_.RunFor(5900ms);
+    const EchoRequest request{Buffer::CopyFrom(std::string(64 * kKiB, 'x'))};
+    for (const size_t sender : senders) {
+      Membership& membership = cluster_.GetMembership(sender);
+      EXPECT_TRUE(cluster_.RunTask(
+          sender, membership.Call(ids_[receiver], request, {rpc::Channel::kBulk, 30ms})));
+    }
+    simulator_.RunFor(1min);
+    EXPECT_TRUE(ListFencedNodes().empty());
+  }
+
   std::vector<size_t> ListFencedNodes() {
     std::vector<size_t> indexes;
     for (size_t index = 0; index < kNodeCount; ++index) {
@@ -165,6 +179,7 @@ TEST_P(PeerCallTest, EvictsNodeThatCannotSendToItsPeers) {
 }
 
 TEST_P(PeerCallTest, EvictsOneOfTwoNodesThatReportEachOther) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   StartTraffic();
   simulator_.Partition(cluster_.GetMachine(0), cluster_.GetMachine(1));
   simulator_.RunFor(8s);
@@ -173,6 +188,7 @@ TEST_P(PeerCallTest, EvictsOneOfTwoNodesThatReportEachOther) {
 }
 
 TEST_P(PeerCallTest, EvictedNodeRejoinsWhenItsLinkWorksAndNotBefore) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   StartTraffic();
   simulator_.Partition(cluster_.GetMachine(0), cluster_.GetMachine(1));
   const Incarnation last_incarnation = cluster_.GetLatestMap().last_incarnation;
@@ -184,6 +200,7 @@ TEST_P(PeerCallTest, EvictedNodeRejoinsWhenItsLinkWorksAndNotBefore) {
 }
 
 TEST_P(PeerCallTest, EvictsOneEndOfPathThatDropsLargePacketsUntilItIsRepaired) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   StartTraffic();
   StartBulkCalls(0, {ids_[1]});
   // Either the requests or the responses are dropped.
@@ -201,6 +218,7 @@ TEST_P(PeerCallTest, EvictsOneEndOfPathThatDropsLargePacketsUntilItIsRepaired) {
 }
 
 TEST_P(PeerCallTest, EvictsNodeThatDropsLargePacketsWithinSixSeconds) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   for (const size_t peer : {0, 2, 3}) StartBulkCalls(peer, {ids_[1]});
   simulator_.RunFor(1s);
   for (const size_t peer : {0, 2, 3}) {
@@ -212,6 +230,7 @@ TEST_P(PeerCallTest, EvictsNodeThatDropsLargePacketsWithinSixSeconds) {
 }
 
 TEST_P(PeerCallTest, EvictsNodeThatDropsLargePacketsAndAnswersSmallCallsWithinSixSeconds) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   StartTraffic();
   for (const size_t peer : {0, 2, 3}) StartBulkCalls(peer, {ids_[1]});
   simulator_.RunFor(1s);
@@ -251,6 +270,21 @@ TEST_P(PeerCallTest, EvictsFaultyCallerInsteadOfEachPeerInTurn) {
   simulator_.RunFor(1min);
   EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{0});
   EXPECT_TRUE(cluster_.IsReady(1));
+}
+
+TEST_P(PeerCallTest, RelaysCallsOfCutLink) {
+  StartTraffic();
+  simulator_.Partition(cluster_.GetMachine(0), cluster_.GetMachine(1));
+  ExpectCallsAreRelayed({0}, 1);
+}
+
+TEST_P(PeerCallTest, RelaysCallsOfNodeThatDropsLargePacketsToMostPeers) {
+  StartTraffic();
+  for (const size_t peer : {0, 2, 3}) {
+    simulator_.GetNetwork().LimitFrameSize(cluster_.GetMachine(1).GetNetwork(),
+                                           cluster_.GetMachine(peer).GetNetwork(), 1400);
+  }
+  ExpectCallsAreRelayed({0, 2, 3}, 1);
 }
 
 using sim_runtime::ConnectFilter;

@@ -13,3 +13,8 @@ target_link_libraries(wutong_simulate_cold_read PRIVATE wutong_sim CLI11::CLI11)
 add_executable(wutong_simulate_farm farm/main.cc)
 set_target_properties(wutong_simulate_farm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(wutong_simulate_farm PRIVATE wutong_sim CLI11::CLI11)
+
+add_executable(wutong_simulate_link_failure link_failure/main.cc)
+set_target_properties(wutong_simulate_link_failure PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_link_libraries(wutong_simulate_link_failure PRIVATE wutong_sim CLI11::CLI11)

@@ -35,6 +35,7 @@ TEST(IsolatedNodeTest, ServesNothingFromCacheWithoutMajority) {
 class UnreachableReplicasTest : public testing::TestWithParam<bool> {};
 
 TEST_P(UnreachableReplicasTest, ReadStallsUntilReplicaReturns) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   FaultTestFarm farm({.node_count = 8, .diskless_node_count = 1});
   constexpr size_t kReader = 7;
   // Two failed controllers would stop the whole cluster, so the first replica is not one.

@@ -21,6 +21,7 @@ struct RejectedWrites {
 
 // With `stops_early`, it returns before the writer learns of its fence.
 RejectedWrites ResumeWriterWithPendingWrites(uint64_t seed, bool stops_early = false) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   FaultTestFarm farm({.seed = seed, .node_count = 5, .diskless_node_count = 1});
   const std::string large = GenerateBytes(1, 3 * kMiB);
   // This reserves data addresses in each group that the writer uses.
@@ -74,6 +75,7 @@ TEST(FencingTest, RejectsStaleMetadataLogAndDataWrites) {
 // Returns whether a fenced node's write leaves the block as it was. The fenced node has the
 // cluster's latest version, as it would after a message of a peer, so only the fence can stop it.
 bool OverwriteInodeAfterFence() {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   FaultTestFarm farm({.node_count = 5, .diskless_node_count = 1});
   farm.Call(kPeer, &PathClient::WriteFile, "/file", "contents");
   const size_t controller = farm.FindActiveController().value();

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kControllerCount = 3;
 constexpr size_t kRackCount = 8;
-constexpr size_t kFileSize = 16 * kKiB;
 constexpr Duration kConnectTimePerNode = 125ms;  // Of `connects_in_advance`.
 constexpr Duration kWarmUpTime = 6s;
 constexpr Duration kBaselineTime = 2s;
@@ -40,7 +39,15 @@ LinkFailureScenario::LinkFailureScenario(const LinkFailureOptions& options)
   }
   for (size_t index = kControllerCount; index < farm_.GetNodeCount(); ++index) {
     if (blocked_peers_.size() < options.faulty_node_count) blocked_peers_[index] = {};
-    farm_.GetMachine(index).GetScope().Spawn(PublishFiles(index));
+    for (size_t task = 0; task < options.task_count; ++task) {
+      const Duration start_delay = options.publish_interval *
+                                   (task * farm_.GetNodeCount() + index) /
+                                   (options.task_count * farm_.GetNodeCount());
+      farm_.GetMachine(index).GetScope().Spawn(PublishFiles(index, start_delay));
+    }
+  }
+  for (size_t index = 0; index < farm_.GetNodeCount(); ++index) {
+    farm_.GetMachine(index).SetTaskCost(options.task_cost);
   }
   farm_.GetSimulator().RunFor(kWarmUpTime + kBaselineTime);
 }
@@ -49,6 +56,7 @@ LinkFailureResult LinkFailureScenario::RunFault() {
   LinkFailureResult result;
   std::map<NodeId, Incarnation> incarnations;
   const Duration start_time = GetTime();
+  const Duration first_cpu_time = SumCpuTime();
   for (Duration elapsed{}; elapsed < options_.duration; elapsed += kSampleInterval) {
     if (elapsed % options_.change_interval == 0s) ChangeBlockedLinks();
     farm_.GetSimulator().RunFor(kSampleInterval);
@@ -63,9 +71,19 @@ LinkFailureResult LinkFailureScenario::RunFault() {
         std::ranges::count(map.groups, nullptr, &cluster::GroupRecord::FindPrimaryReplica));
   }
   SummarizePublishes(start_time, result);
+  result.cpu_share =
+      1.0 * (SumCpuTime() - first_cpu_time) / (options_.duration * farm_.GetNodeCount());
   farm_.GetSimulator().GetNetwork().Heal();
   blocked_links_.clear();
   return result;
+}
+
+Duration LinkFailureScenario::SumCpuTime() {
+  Duration sum{};
+  for (size_t index = 0; index < farm_.GetNodeCount(); ++index) {
+    sum += farm_.GetMachine(index).GetCpuTime();
+  }
+  return sum;
 }
 
 void LinkFailureScenario::ChangeBlockedLinks() {
@@ -139,15 +157,15 @@ std::string LinkFailureScenario::GetPath(size_t number) const {
   return fmt::format("/shot{}/{}", Random(number).GenerateIndex(options_.directory_count), number);
 }
 
-Task<> LinkFailureScenario::PublishFiles(size_t index) {
+Task<> LinkFailureScenario::PublishFiles(size_t index, Duration start_delay) {
   const PathClient client(farm_.GetFileSystem(index));
-  co_await Sleep(options_.publish_interval * index / farm_.GetNodeCount());
+  co_await Sleep(start_delay);
   while (is_publishing_) {
     const size_t number = publishes_.size();
     Publish& publish = publishes_.emplace_back(index, GetTime());
     const std::string path = GetPath(number);
     Result<> result =
-        co_await client.WriteFile(path + ".part", Random(number).GenerateBytes(kFileSize));
+        co_await client.WriteFile(path + ".part", Random(number).GenerateBytes(options_.file_size));
     if (result) result = co_await client.Rename(path + ".part", path);
     publish.end_time = GetTime();
     publish.is_acknowledged = result.has_value();
@@ -158,7 +176,7 @@ Task<> LinkFailureScenario::PublishFiles(size_t index) {
 Task<> LinkFailureScenario::VerifyFile(size_t number, size_t& damaged_count) {
   const PathClient client(farm_.GetFileSystem(0));
   const Result<std::string> contents = co_await client.ReadFile(GetPath(number));
-  damaged_count += contents != Random(number).GenerateBytes(kFileSize);
+  damaged_count += contents != Random(number).GenerateBytes(options_.file_size);
 }
 
 }  // namespace wutong::sim

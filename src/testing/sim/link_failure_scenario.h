@@ -17,7 +17,10 @@ struct LinkFailureOptions {
   Duration change_interval = 10s;  // Each faulty node then replaces half of its blocked links.
   Duration duration = 40s;
   size_t directory_count = 4;
-  Duration publish_interval = 200ms;  // The shortest time between two starts on one node.
+  size_t task_count = 1;              // That publish, on each storage node.
+  Duration publish_interval = 200ms;  // The shortest time between two starts in one task.
+  size_t file_size = 16 * kKiB;
+  Duration task_cost{};  // See SimulatedMachine::SetTaskCost.
 };
 
 // Of the time with blocked links.
@@ -25,13 +28,14 @@ struct LinkFailureResult {
   Duration max_latency{};  // Of a publish on a healthy node, including unfinished ones.
   Duration p99_latency{};
   double rate_ratio = 0;  // The publish rate of the healthy nodes, relative to that before.
+  double cpu_share = 0;   // The mean of all machines.
   size_t healthy_error_count = 0;
   size_t healthy_fence_count = 0;
   size_t faulty_fence_count = 0;
   size_t max_unavailable_group_count = 0;
 };
 
-// Three controllers without disks, and storage nodes that each publish one file at a time by rename
+// Three controllers without disks, and storage nodes that publish files by rename
 // into shared directories, while a few of them lose a changing share of their links.
 class LinkFailureScenario {
  public:
@@ -55,7 +59,8 @@ class LinkFailureScenario {
 
   Duration GetTime() { return farm_.GetSimulator().GetTime(); }
   std::string GetPath(size_t number) const;
-  Task<> PublishFiles(size_t index);
+  Task<> PublishFiles(size_t index, Duration start_delay);
+  Duration SumCpuTime();
   Task<> VerifyFile(size_t number, size_t& damaged_count);
   void ChangeBlockedLinks();
   void SummarizePublishes(Duration start_time, LinkFailureResult& result);

@@ -98,6 +98,7 @@ TEST(PiggybackTest, NeedsFeatureLevel) {
 
 // The master's batch never reaches the second replica, which then has to serve the stripe.
 TEST(PiggybackTest, WriterKeepsBlocksUntilTheyAreHome) {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   PiggybackFarm farm;
   const size_t master = farm.GetReplicaIndex(0);
   farm.GetSimulator().GetNetwork().SetBlocked(farm.GetMachine(master).GetNetwork(),

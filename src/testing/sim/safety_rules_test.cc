@@ -269,6 +269,7 @@ TEST(SafetyRulesTest, EntryOfDisklessNodeLeadsToItsNewInode) {
 }
 
 bool LookUpNameWhileItsInodeIsFreed() {
+  const ScopedRuleRemoval removal("calls_are_relayed");
   constexpr size_t kOldWriter = 3;  // The master of the old inode.
   constexpr size_t kDirectoryMaster = 4;
   constexpr size_t kReader = 5;

@@ -2,7 +2,8 @@
 """An unlock on a node that is partly cut off makes the fence drop unrelated writes.
 
 A render writes its own frame, which no other node opens. Its node is cut off from every peer
-but the active controller, so it renews its lease until it is evicted.
+but the active controller, and can open no connection to a relay, so it renews its lease until it is
+evicted.
 Trigger: just after the cut, an unrelated process releases an exclusive flock on another file, whose
 lock master is the same node, as is usual for a file that it has created.
 Control: that process keeps its lock.
@@ -27,6 +28,7 @@ def check_frame(cluster):
     render.run_source("descriptor = os.open(path, os.O_WRONLY | os.O_CREAT); os.fsync(descriptor)")
     holder.run_source("lock = open(path); fcntl.flock(lock, fcntl.LOCK_EX)")
     render.run_source("os.write(descriptor, b'pixels')")
+    cluster.drop_new_connections(NODE)
     cluster.partition_nodes([NODE], sorted(set(range(NODE_COUNT)) - {NODE, controller_index}))
     if not IS_CONTROL_RUN:
         holder.send_source("fcntl.flock(lock, fcntl.LOCK_UN)")

@@ -2,7 +2,8 @@
 """Promise: on a fenced node, the unclosed file of a process without a file lock fails only if a
 peer has changed it.
 
-Trigger (one cut link): a render has an open frame with a replica on the node behind the cut.
+Trigger (one cut link, and no connection to a relay): a render has an open frame with a replica on
+the node behind the cut.
 Another process on its node publishes an unrelated file through mkstemp and rename. No process takes
 a lock. With --control, the temporary name is created without O_EXCL.
 """
@@ -44,6 +45,7 @@ def check_frame(cluster):
     reader = Program(path=cluster.mounts[peer_index] / "asset")
     render = Program(path=mount / frame_name)
     render.run_source("descriptor = os.open(path, os.O_WRONLY)")
+    cluster.drop_new_connections(NODE_INDEX)
     cluster.partition_nodes([NODE_INDEX], [peer_index])
     reader.send_source("os.stat(path)")
     render.run_source(f"os.pwrite(descriptor, b'x' * {UNFLUSHED_SIZE}, {FLUSHED_SIZE})")

@@ -24,6 +24,8 @@ constexpr int kMaxUnusedRenewalCount = 2;
 constexpr Duration kMaxUnusedRenewalTime = 700ms;
 // Younger reports are usually about a probe that is still in flight.
 constexpr Duration kMinReportAge = 750ms;
+// Of the first call on a connection: TCP's handshake, the hello and the call.
+constexpr int kFirstCallRoundTripCount = 3;
 // A node that accepts this many connections between two heartbeats is slow, but reachable.
 constexpr uint64_t kMinConnectionBurstSize = 16;
 constexpr Duration kSecondRejoinDelay = 2500ms;
@@ -65,6 +67,10 @@ Duration FailureDetector::RecordHeartbeat(Incarnation incarnation, const Heartbe
     reports[peer] = previous == member.reports.end() ? now : previous->second;
   }
   member.reports = std::move(reports);
+  member.heartbeat_delay =
+      IsRuleEnabled("reports_allow_for_round_trips")
+          ? std::clamp<Duration>(request.latencies.heartbeat_delay, 0s, kLeaseDuration)
+          : 0s;
   if (request.accepted_connection_count >=
       member.accepted_connection_count + kMinConnectionBurstSize) {
     member.last_connection_burst_time = now;
@@ -138,7 +144,8 @@ std::vector<FailureDetector::Report> FailureDetector::ListReports(TimePoint now)
       const Member& other = members_.at(peer);
       const TimePoint start =
           std::max({since, member.steady_since, other.steady_since,
-                    member.last_connection_burst_time, other.last_connection_burst_time});
+                    member.last_connection_burst_time, other.last_connection_burst_time}) +
+          kFirstCallRoundTripCount * std::max(member.heartbeat_delay, other.heartbeat_delay);
       reports.push_back({reporter, peer, start, *member.last_contact - start});
     }
   }

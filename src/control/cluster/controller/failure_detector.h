@@ -83,6 +83,7 @@ class FailureDetector {
     bool misses_renewals = false;
 
     std::map<Incarnation, TimePoint> reports;  // With the time of each first report.
+    Duration heartbeat_delay{};
     uint64_t accepted_connection_count = 0;
     TimePoint last_connection_burst_time;
     uint64_t replacement_id = 0;

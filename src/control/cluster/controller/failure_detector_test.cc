@@ -7,7 +7,8 @@ namespace {
 
 // Six nodes send heartbeats. From 5 s on, each of the first `pair_count` odd incarnations reports
 // the next one for `duration`. Returns the number of evicted nodes.
-size_t CountEvictions(size_t pair_count, Duration duration, uint64_t connections_per_second = 0) {
+size_t CountEvictions(size_t pair_count, Duration duration, uint64_t connections_per_second = 0,
+                      Duration heartbeat_delay = 0s) {
   constexpr Incarnation kLastIncarnation = 6;
   const TimePoint start = TimePoint(1h);
   ClusterMap map;
@@ -22,6 +23,7 @@ size_t CountEvictions(size_t pair_count, Duration duration, uint64_t connections
     for (Incarnation id = 1; id <= kLastIncarnation; ++id) {
       HeartbeatRequest request;
       if (has_fault && id % 2 == 1 && id / 2 < pair_count) request.silent_peers = {id + 1};
+      if (id == 2) request.latencies.heartbeat_delay = heartbeat_delay;
       request.accepted_connection_count = connections_per_second * (now - start) / 1s;
       std::ignore = detector.RecordHeartbeat(id, request, now);
     }
@@ -39,6 +41,11 @@ TEST(FailureDetectorTest, EvictsLaterIfThreeUnrelatedPairsLoseContact) {
 TEST(FailureDetectorTest, KeepsNodesWhileTheyAcceptManyConnections) {
   EXPECT_EQ(CountEvictions(1, 5s, 10), 1);
   EXPECT_EQ(CountEvictions(1, 5s, 100), 0);
+}
+
+TEST(FailureDetectorTest, AllowsSlowNodeThreeRoundTripsForFirstCall) {
+  EXPECT_EQ(CountEvictions(1, 5s, 0, 1200ms), 0);
+  EXPECT_EQ(CountEvictions(1, 7s, 0, 1200ms), 1);
 }
 
 // Twenty nodes are silent for 5 s. All but the last then return, one in every 200 ms.

@@ -8,6 +8,7 @@
 #include "cluster/map/map_lineage.h"
 #include "cluster/member/cluster_member.h"
 #include "cluster/member/local_disks.h"
+#include "cluster/member/relay_selector.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -139,6 +140,7 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
   co_await options.disks->RaiseWriteCounters(admission.tick);
   auto member = std::make_unique<ClusterMember>(co_await GetCurrentLoop(), rpc, std::move(link),
                                                 options, std::move(map), admission, join_id);
+  ProvideRelays(rpc, *member);
   while (!member->HasLease()) {
     if (member->GetFencedEvent().IsSet()) co_return nullptr;
     co_await member->GetChangeCondition().Wait();
