@@ -56,6 +56,7 @@ struct InodeUpdate {
   uint64_t hole_begin = 0;  // [hole_begin, hole_end) becomes a hole. Excludes `changes.size`.
   uint64_t hole_end = 0;
   Visibility visibility = Visibility::kWhenDurable;
+  bool may_precede_write = false;  // It may be the truncation of an open with O_TRUNC.
 };
 
 // Commits a change to the attributes of `cached`. Returns the record to wait for, or 0 if that is
@@ -147,15 +148,19 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
   if (changes.modify_time && inode.IsDirectory()) MarkExplicitTime(session, inode);
   inode.status.change_time = change.GetTime();
   change.PutInode(cached);
-  if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
-    file->known_data_version = inode.data_version;
-    if (changes_contents) ++file->change_count;
-    if (changes_contents && file->writable_handle_count > 0) {
-      session.write_marks.MarkFile(change, *file);
-    }
-  }
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
+  if (file) file->known_data_version = inode.data_version;
   if (!changes_contents) co_return CommitAttributeChange(session, change, cached);
-  co_return change.Commit(update.visibility);
+  if (file) ++file->change_count;
+  if (!file || file->writable_handle_count == 0) co_return change.Commit(update.visibility);
+  // As after a create, the file is empty and its writer has just opened it.
+  const bool adds_buffer_mark = update.may_precede_write && !file->has_write_mark &&
+                                session.write_back.GetPredictor().RecordTruncation(cached.number);
+  session.write_marks.MarkFile(change, *file);
+  if (adds_buffer_mark) session.lost_writes.AddBufferMark(change, cached, *file);
+  const wal::Sequence sequence = change.Commit(update.visibility);
+  if (adds_buffer_mark) file->buffer_mark.sequence = file->last_sequence = sequence;
+  co_return sequence;
 }
 
 Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenFile& file,
@@ -182,8 +187,11 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
   const LockedInode locked =
       CO_TRY(co_await LockForUpdate(session, inode, needs_name_lock ? lock::kModeNameX : 0));
   CO_TRY(CheckAttributeChanges(pending.call, *locked.cached, changes));
+  // The kernel names no handle for O_TRUNC.
+  const InodeUpdate update{.changes = changes,
+                           .may_precede_write = changes.size == 0U && !changes.is_through_handle};
   const wal::Sequence sequence =
-      CO_TRY(co_await CommitUpdate(session, *locked.cached, {changes}, pending.call));
+      CO_TRY(co_await CommitUpdate(session, *locked.cached, update, pending.call));
   if (changes.defers_release) session.locks.DeferRelease(inode);
   if (sequence == 0) co_return MakeAttributes(session, locked);
   // After a fence, no lock covers the pending value.

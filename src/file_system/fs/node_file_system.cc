@@ -352,11 +352,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call) override {
     std::optional<uint64_t> buffered_offset;
-    const Result<uint64_t> offset = co_await RunOnHandle<uint64_t>(
+    const Result<uint64_t> offset = co_await RunUpdateOnHandle<uint64_t>(
         request.handle,
-        [&](Session& session, Handle& handle) {
+        [&](Session& session, Handle& handle, PendingResult<uint64_t>& pending) {
           Task<Result<uint64_t>> write =
-              WriteFile(session, *handle.file, request, call, buffered_offset);
+              WriteFile(session, *handle.file, request, pending, buffered_offset);
           // The refusal of a write-back, or of a repeated call, would drop accepted data.
           if (request.writeback_check || buffered_offset) return write;
           return WriteUnlessProgramRuns(session, handle.file->inode, std::move(write));
@@ -637,17 +637,26 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   template <typename T, typename Operation>
   Task<Result<T>> RunOnHandle(HandleId id, Operation operation, const CallStatus* call = nullptr) {
+    return RunUpdateOnHandle<T>(
+        id,
+        [operation = std::move(operation)](Session& session, Handle& handle, PendingResult<T>&) {
+          return operation(session, handle);
+        },
+        call);
+  }
+
+  template <typename T, typename Operation>
+  Task<Result<T>> RunUpdateOnHandle(HandleId id, Operation operation, const CallStatus* call) {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return MakePosixError(EBADF);
     // Such a handle has nothing to revalidate, so its close need not wait for the cluster.
     if (handle->has_lost_lock && !handle->is_writable) CO_TRY(handle->CheckUsable());
 
-    Result<T> result = co_await runner_.Run<T>(
-        [&](Session& session) -> Task<Result<T>> {
+    Result<T> result = co_await runner_.RunOptionalUpdate<T>(
+        call, [&](Session& session, PendingResult<T>& pending) -> Task<Result<T>> {
           CO_TRY(handle->CheckUsable());
-          co_return co_await operation(session, *handle);
-        },
-        call);
+          co_return co_await operation(session, *handle, pending);
+        });
     CO_TRY(handle->CheckUsable());
     co_return result;
   }

@@ -57,6 +57,12 @@ class SessionRunner : private lock::LockOwner {
   Task<Result<T>> RunUpdate(const CallStatus* call, Operation operation) {
     return RunAttempts<T>(std::move(operation), true, call);
   }
+  // Like RunUpdate, for an operation that commits only sometimes, and then waits for the log's
+  // capacity itself.
+  template <typename T, typename Operation>
+  Task<Result<T>> RunOptionalUpdate(const CallStatus* call, Operation operation) {
+    return RunAttempts<T>(std::move(operation), false, call);
+  }
 
  private:
   // What became of the log of an incarnation in which operations ran.

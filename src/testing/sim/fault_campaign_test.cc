@@ -45,6 +45,12 @@ TEST_F(FaultCampaignTest, FixedSeedsKeepPromises) {
   }
 }
 
+// The random clients rarely repeat a pattern for long enough.
+TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesIfEachFirstWriteIsUnbuffered) {
+  const ScopedRuleRemoval removal("unbuffered_write_is_predicted");
+  for (uint64_t seed = 1; seed <= 100; ++seed) ExpectNoViolation(seed);
+}
+
 TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesWhileDisksChange) {
   for (uint64_t seed = kFirstDiskChangeSeed; seed < kFirstDiskChangeSeed + 100; ++seed) {
     const SeedResult result = RunSeed(seed);

@@ -106,6 +106,10 @@ class HistoryChecker {
     if (operation.type == kTruncate || operation.type == kExtend) {
       sizes_with_last_hole_.emplace(operation.inode, *operation.first_slot);
     }
+    // Only a size may show the slot of an append that has not returned.
+    if (operation.attributes && operation.attributes->slot_count > 0) {
+      slots_[operation.inode][operation.attributes->slot_count - 1];
+    }
     if (!operation.first_slot) return;
     for (size_t i = 0; i < operation.values.size(); ++i) {
       const uint64_t slot = *operation.first_slot + i;

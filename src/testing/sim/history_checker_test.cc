@@ -106,6 +106,15 @@ TEST_F(HistoryCheckerTest, RejectsAppendThatOverwrites) {
   ExpectViolation("slot 0");
 }
 
+TEST_F(HistoryCheckerTest, AcceptsSizeOfAppendThatACrashHasInterrupted) {
+  BeginOperation(0, {.type = kAppend, .inode = kFile, .open_index = 1, .values = {6}});
+  AddOperation(0, {.type = kCrash});
+  AddOperation(1, {.type = kGetAttributes, .inode = kFile, .attributes = {{kInitialMode, 2}}});
+  ExpectValid();
+  AddOperation(1, {.type = kGetAttributes, .inode = kFile, .attributes = {{kInitialMode, 1}}});
+  ExpectViolation("slot 1");
+}
+
 TEST_F(HistoryCheckerTest, RejectsWrongSizeAndMode) {
   AddOperation(1, {.type = kGetAttributes, .inode = kFile, .attributes = {{kInitialMode, 1}}});
   ExpectValid();

@@ -81,7 +81,8 @@ size_t FileCommit::AppendTransaction(Change& change, FileMap& map, ByteRange off
   }
   file_.unflushed_blocks.AddInode(cluster_map, cached_.number);
   file_.known_data_version = cached_.inode.data_version;
-  file_.last_sequence = change.Commit(Visibility::kImmediate);
+  file_.last_sequence = change.Commit(precondition_ && changes_contents ? Visibility::kWhenDurable
+                                                                        : Visibility::kImmediate);
   return page_bytes + cached_.encoded_size;
 }
 
@@ -94,6 +95,7 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
   WindowBatch batch(session_, cached_, map, policy_, disk_limit_);
   uint64_t end = data.GetEnd();
   if (end <= max_size && FitsInInode(data)) {
+    if (precondition_ && !precondition_()) co_return CommittedBatch{};
     ByteRanges contents;
     contents.Insert(0, inode.inline_data);
     contents.InsertFrom(data);
@@ -113,6 +115,10 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
     end = batch.GetLastWindow().data.GetEnd();
     max_page_count_ = end == selected_end ? std::min(2 * max_page_count_, kMaxBatchPageCount) : 1;
     CO_TRY(co_await batch.StoreWindows(/*is_last_batch=*/end >= data.GetEnd()));
+    if (precondition_ && !precondition_()) {
+      batch.DiscardWindows();
+      co_return CommittedBatch{};
+    }
     inode.inline_data = {};
   }
 
@@ -133,6 +139,13 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
   }
   co_return CommittedBatch{
       end, AppendTransaction(change, map, {data.GetBegin(), end}, /*changes_contents=*/true)};
+}
+
+Task<bool> FileCommit::CommitProvisionally(const ByteRanges& data,
+                                           std::function<bool()> precondition) {
+  precondition_ = std::move(precondition);
+  const Result<CommittedBatch> batch = co_await CommitBatch(data, UINT64_MAX, UploadScope::kAll);
+  co_return batch && batch->end == data.GetEnd();
 }
 
 Task<Result<uint64_t>> FileCommit::RewriteBatch(const WrittenBlocks& blocks,

@@ -23,6 +23,10 @@ class FileCommit {
   // removes the buffer mark, unless KeepsBufferMark(scope).
   Task<Result<CommittedBatch>> CommitBatch(const ByteRanges& data, uint64_t max_size,
                                            UploadScope scope);
+  // Commits `data`, which is within one window and not in the buffer, with
+  // Visibility::kWhenDurable, if `precondition` still holds after the last suspension. Returns
+  // whether it has.
+  Task<bool> CommitProvisionally(const ByteRanges& data, std::function<bool()> precondition);
   // Rewrites some of the windows from `offset` on that use `blocks` within the ascending `ranges`,
   // and returns the offset at which to continue.
   Task<Result<uint64_t>> RewriteBatch(const WrittenBlocks& blocks,
@@ -54,6 +58,7 @@ class FileCommit {
   const Timestamp modify_time_;
   const CompactionPolicy policy_;
   const TimePoint compaction_deadline_;
+  std::function<bool()> precondition_;  // Set only by CommitProvisionally.
   // The size of a map page is known only once it has been read, so this grows while all fit.
   size_t max_page_count_ = 2;
 };

@@ -10,6 +10,7 @@
 #include "fs/files/preallocation.h"
 #include "fs/files/redundancy.h"
 #include "fs/files/staged_appends.h"
+#include "fs/files/unbuffered_write.h"
 #include "fs/permissions.h"
 #include "fs/quotas/quota_rules.h"
 
@@ -65,6 +66,15 @@ void RecordAppendState(Session& session, OpenFile& file, const WriteRequest& req
 bool PrecedesRelease(const Session& session, const OpenFile& file, const WriteRequest& request) {
   const bool ends_call = !request.may_be_continued || (!request.offset && !request.may_be_staged);
   return ends_call && (session.locks.GetRights(file.inode) & lock::kWrite) == 0;
+}
+
+// Call once `request` has taken effect.
+void UpdateDeferral(Session& session, const OpenFile& file, const WriteRequest& request) {
+  if (request.may_be_continued) {
+    session.locks.DeferRelease(file.inode);
+  } else if (!request.writeback_check) {
+    session.locks.EndDeferral(file.inode);
+  }
 }
 
 struct PlacedWrite {
@@ -131,7 +141,9 @@ Task<Result<>> ClearSetIdBitsDurably(Session& session, CachedInode& cached,
 }
 
 Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRequest& request,
-                                 const CallStatus* call, std::optional<uint64_t>& buffered_offset) {
+                                 PendingResult<uint64_t>& pending,
+                                 std::optional<uint64_t>& buffered_offset) {
+  const CallStatus* const call = pending.call;
   WriteBack& write_back = session.write_back;
   const FlushKind flush_kind =
       request.is_synchronous ? FlushKind::kRequested : FlushKind::kInternal;
@@ -159,7 +171,17 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   // A write that is durable on return needs no mark. A flush can leave a part of a split append.
   const bool is_flushed = request.is_synchronous || (!has_room && !request.may_be_continued) ||
                           (!has_mark && PrecedesRelease(session, file, request));
-  if (!is_flushed && !write.data.empty() && !has_mark) {
+  const bool needs_mark = !is_flushed && !write.data.empty() && !has_mark;
+  const bool is_only_write = write_back.GetPredictor().RecordWrite(file.inode, needs_mark);
+  if (needs_mark) {
+    if ((is_only_write || !IsRuleEnabled("unbuffered_write_is_predicted")) && reservation &&
+        !request.writeback_check && !(request.may_be_continued && request.may_be_staged)) {
+      if (const std::optional<wal::Sequence> sequence = co_await CommitUnbufferedWrite(
+              session, *locked.cached, file, write.offset, write.data, call)) {
+        UpdateDeferral(session, file, request);
+        co_return co_await WaitForCommit<uint64_t>(session, pending, *sequence, write.offset);
+      }
+    }
     LostWrites::MarkPin mark = co_await session.lost_writes.PinDurableMark(*locked.cached, file);
     // Every write that has waited for a mark meanwhile has seen the same room. The commits that
     // make room can depend on this lock, so the write starts again without it.
@@ -167,7 +189,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
       mark.reset();
       locked = {};
       reservation.reset();
-      co_return co_await WriteFile(session, file, request, call, buffered_offset);
+      co_return co_await WriteFile(session, file, request, pending, buffered_offset);
     }
     write = CO_TRY(co_await PlaceWrite(session, locked, file, request, call));
   }
@@ -183,11 +205,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
                          request.offset ? WriteKind::kPositioned : WriteKind::kAppend);
   reservation.reset();
   buffered_offset = offset;
-  if (request.may_be_continued) {
-    session.locks.DeferRelease(file.inode);
-  } else if (!request.writeback_check) {
-    session.locks.EndDeferral(file.inode);
-  }
+  UpdateDeferral(session, file, request);
   if (is_flushed || !has_room || file.unreserved_windows.size() >= kMaxUnreservedWindowCount) {
     Result<> flushed = co_await write_back.Flush(file, locked.cached.get(), flush_kind);
     if (!flushed && GetPosixErrno(flushed.error()) == ENOSPC) {

@@ -42,6 +42,8 @@ class WindowBatch {
   Task<Result<>> StoreWindows(bool is_last_batch);
   // Enters the blocks in the map, in `change` and in `unflushed_blocks`.
   void ApplyWindows(Change& change, UnflushedBlocks& unflushed_blocks);
+  // Frees the blocks instead.
+  void DiscardWindows() { DiscardBlocks(windows_); }
 
  private:
   Task<Result<>> LoadPages();

@@ -218,6 +218,7 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
 }
 
 Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
+  predictor_.EndPeriod(cached.number);
   for (;; co_await Sleep(kSpaceRetryInterval)) {
     const Result<> result = co_await Commit(cached);
     if (result) co_return session_.lost_writes.RemoveIdleBufferMark(cached);
@@ -231,6 +232,7 @@ Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
 Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind kind) {
   co_await WaitForRevalidation(file.inode);
   CHECK(file.fence_state == FenceState::kCurrent);
+  if (kind == FlushKind::kRequested) predictor_.EndPeriod(file.inode);
   std::optional<BlockNumber> final_bucket;  // Has the name under which peers will open the file.
   if (const UnflushedName* name = file.unflushed_name.get();
       name != nullptr && pinned == nullptr && kind == FlushKind::kRequested &&

@@ -5,6 +5,7 @@
 
 #include "fs/files/backlog_limit.h"
 #include "fs/files/open_file_table.h"
+#include "fs/files/write_pattern_predictor.h"
 #include "runtime/expiring_semaphore.h"
 
 namespace wutong::fs {
@@ -96,6 +97,7 @@ class WriteBack {
   size_t CountIncompleteAppendBytes() const;
   // Bounds the copies that commits make.
   ExpiringSemaphore& GetUploadMemory() { return upload_memory_; }
+  WritePatternPredictor& GetPredictor() { return predictor_; }
 
  private:
   DirtyLevel GetDirtyLevel(const OpenFile& file) const;
@@ -115,6 +117,7 @@ class WriteBack {
   const size_t max_buffer_budget_bytes_;
   size_t buffer_budget_bytes_ = max_buffer_budget_bytes_;  // Lower with small or slow disks.
   BacklogLimit backlog_limit_;
+  WritePatternPredictor predictor_;
   ExpiringSemaphore upload_memory_;
   ExpiringSemaphore background_commits_;
 
