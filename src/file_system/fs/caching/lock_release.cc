@@ -6,6 +6,7 @@
 #include "base/safety_rules.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/caching/lock_tags.h"
+#include "fs/caching/reader_attachment.h"
 #include "fs/files/running_programs.h"
 #include "fs/names/directory.h"
 #include "fs/names/directory_times.h"
@@ -105,20 +106,6 @@ void PassInodeToLocalMaster(Session& session, InodeNumber number) {
   }
 }
 
-// Saves the peer that opens a small new file the round trip to a replica.
-void AttachDataForReader(Session& session, const lock::LockRelease& release) {
-  const std::shared_ptr<CachedInode> cached = session.inodes.Find(release.name);
-  if (!cached || (release.dropped & lock::kWrite) == 0 ||
-      (release.requested & lock::kModeX) != lock::kModeS) {
-    return;
-  }
-  const std::vector<Extent>& extents = cached->inode.first_page.extents;
-  if (extents.size() != 1) return;
-  if (std::optional<Block> block = session.data.TakeRecentWrite(extents.front().block)) {
-    session.locks.AttachToRelease(release.name, *std::move(block));
-  }
-}
-
 }  // namespace
 
 void CacheGrantedBlock(Session& session, uint64_t tag, const Block& block) {
@@ -126,7 +113,7 @@ void CacheGrantedBlock(Session& session, uint64_t tag, const Block& block) {
   // A block that is not cached here is read again when it is needed, which also reports damage.
   if (tag == kInodeTag) {
     std::ignore = session.inodes.Insert(block);
-    if (auto data = session.locks.TakeGrantAttachment()) session.data.InsertBlock(*std::move(data));
+    CacheAttachedData(session, block.range.first);
     return;
   }
   session.idle_locks.Push(block.range.first);
