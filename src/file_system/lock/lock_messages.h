@@ -124,6 +124,23 @@ template <typename Body, rpc::MethodId kExchangeMethod>
 struct GroupMessage {
   static constexpr rpc::MethodId kMethod = kExchangeMethod;
   size_t GetSizeBound() const { return EstimateSize(body); }
+  size_t GetAttachmentSize() const {
+    return std::visit(
+        [](const auto& message) -> size_t {
+          if constexpr (requires { message.attachment; }) {
+            if (message.attachment) return message.attachment->data.size();
+          }
+          return 0;
+        },
+        body);
+  }
+  void DropAttachment() {
+    std::visit(
+        [](auto& message) {
+          if constexpr (requires { message.attachment; }) message.attachment.reset();
+        },
+        body);
+  }
 
   GroupId group = 0;
   Epoch primary_epoch = 0;

@@ -131,8 +131,11 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   static constexpr Duration kMinRetryDelay = 2ms;
   static constexpr Duration kMaxRetryDelay = 250ms;
   static constexpr size_t kMaxBatchSize = kMiB;
-  // The peer retains at most about this many bytes for lack of an acknowledgement.
-  static constexpr size_t kMaxRetainedSize = 4 * kKiB;
+  // The peer retains at most about this many bytes for lack of an acknowledgement. The grant of one
+  // inode with inline data fits, and so needs no further call.
+  static constexpr size_t kMaxRetainedSize = 10 * kKiB;
+  // From this level on, no peer retains the attachment of a message that it has sent.
+  static constexpr uint32_t kDroppedAttachmentFeatureLevel = 4;
   static constexpr size_t kMaxIdleCapacity = 8;
 
   // An incoming call whose response can carry messages.
@@ -160,8 +163,9 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   MessageBatch<Sent> TakeBatch() {
     MessageBatch<Sent> batch = MakeEmptyBatch();
     for (size_t size = 0; HasUnsentMessages() && size < kMaxBatchSize; ++sent_count_) {
-      size += batch.messages.emplace_back(unacknowledged_[sent_count_ - acknowledged_count_])
-                  .GetSizeBound();
+      Sent& message = unacknowledged_[sent_count_ - acknowledged_count_];
+      size += batch.messages.emplace_back(message).GetSizeBound();
+      message.DropAttachment();  // It is optional, so a repetition omits it.
     }
     retained_size_ = 0;
     is_urgent_ = false;
@@ -201,7 +205,12 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
     if (is_closed_) co_return;
     if (response) {
       retry_delay_ = kMinRetryDelay;
-      for (const Received& message : response->messages) retained_size_ += message.GetSizeBound();
+      for (const Received& message : response->messages) {
+        retained_size_ += message.GetSizeBound();
+        if (membership_.GetMap().feature_level >= kDroppedAttachmentFeatureLevel) {
+          retained_size_ -= message.GetAttachmentSize();
+        }
+      }
       Receive(*std::move(response));
       if (retained_size_ > kMaxRetainedSize) ScheduleCall(GetTime() + kAcknowledgementDelay);
     } else if (generation == generation_) {
