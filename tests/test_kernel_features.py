@@ -12,6 +12,7 @@ import subprocess
 import pytest
 
 import test_databases as databases
+import test_exclusive_create as exclusive_create
 import test_file_locks as file_locks
 import test_file_operations as file_operations
 import test_kernel_decisions as decisions
@@ -25,6 +26,7 @@ wal_directories = databases.wal_directories
 test_wal_commits_reach_peer = databases.test_wal_commits_of_killed_process_reach_peer
 test_mapping_outlives_descriptor = file_operations.test_mapping_outlives_descriptor_and_name
 test_former_owner_cannot_change_open_file = decisions.test_former_owner_cannot_change_open_file
+test_exclusive_open_waits_for_record = exclusive_create.test_open_returns_only_after_record
 
 
 def test_stores_and_writes_of_alternating_nodes_all_survive(directories):

@@ -77,6 +77,9 @@ struct NewInode {
   // For Create with O_EXCL, which is durable on return: its caller may hold the name as a lock, so
   // a fence must not let a peer take it.
   bool is_exclusive = false;
+  // Such a Create returns once it is logged. Other calls do not see it before it is durable, and
+  // its caller must not report it before FileSystem::WaitForCreate has succeeded.
+  bool defers_durability = false;
 };
 
 struct AttributeChanges {
@@ -289,6 +292,10 @@ class FileSystem {
   // Makes and opens a file; fails with EEXIST if the name exists. Durable by Flush.
   virtual Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode,
                                           const CallStatus* call = nullptr) = 0;
+  // See NewInode::defers_durability. Fails with ESTALE if a fence has rolled the create back, and
+  // with EIO if its log was lost. Succeeds for any other file, and in the process that follows a
+  // crash.
+  virtual Task<Result<>> WaitForCreate(InodeNumber inode) = 0;
 
   // Like RemoveDirectory, returns the inode that `name` referred to.
   virtual Task<Result<InodeNumber>> Unlink(InodeNumber parent, std::string name,

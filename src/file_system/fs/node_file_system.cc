@@ -177,6 +177,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     co_return opened;
   }
 
+  Task<Result<>> WaitForCreate(InodeNumber inode) override {
+    const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindFile(inode);
+    if (!file) co_return {};
+    co_return co_await runner_.Run<void>(
+        [&](Session& session) { return WaitForDeferredCreate(session, *file); });
+  }
+
   Task<Result<InodeNumber>> Unlink(InodeNumber parent, std::string name,
                                    const CallStatus* call) override {
     return Remove(parent, std::move(name), false, call);

@@ -148,6 +148,7 @@ Task<> SessionRunner::StartSession() {
           (file->has_write_mark || file->has_unmarked_writers || file->HasVolatileChanges())) {
         file->has_lost_log = true;
       }
+      ResolveDeferredCreate(*file, outcome_->last_sequence);
       WriteBack::RollBack(*file, outcome_->last_sequence.value_or(0));
       co_await YieldIfOverdue();
     }

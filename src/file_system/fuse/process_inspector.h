@@ -86,6 +86,8 @@ class ProcessInspector {
   // Whether the process is a file server for many clients. Its requests do not show the
   // client, so the loss of one client's lock fails only the locked file.
   virtual bool IsGateway(ThreadId process_id) const = 0;
+  // True also if that is unknown.
+  virtual bool IsKernelThread(ThreadId thread_id) const = 0;
 
   // Converts the `pid` of a request.
   virtual ThreadId GetThreadId(uint32_t pid) const = 0;

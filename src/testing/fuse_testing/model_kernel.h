@@ -55,6 +55,7 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
     WriteSize write_size;
     std::string removed_name;  // Empty if the node cannot read the paths of `system_call`.
     std::string removed_parent_path;
+    bool is_kernel_thread = false;
   };
   using InodePointer = std::shared_ptr<ModelInode>;
 
@@ -152,6 +153,9 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   }
   void TagLockHolder(ThreadId /*process_id*/) override {}
   bool IsGateway(ThreadId /*process_id*/) const override { return false; }
+  bool IsKernelThread(ThreadId thread_id) const override {
+    return threads_.at(std::to_underlying(thread_id)).is_kernel_thread;
+  }
   ThreadId FindProcessId(ThreadId thread_id) const override { return thread_id; }
   bool IsThreadExiting(uint32_t /*pid*/) const override { return false; }
   bool IsThreadOfProcess(uint32_t pid, uint32_t process_id) const override {

@@ -391,6 +391,7 @@ TEST(NameRetryTest, ExclusiveCreateOfFreedFileIsNotRepeated) {
   const FuseNodeId node{
       DecodeReply<fuse_entry_out>(farm.SendRequest(FUSE_CREATE, arguments).value()).nodeid};
   farm.BlockThread();
+  farm.RunFor(100ms);  // The record becomes durable.
   farm.SetIsolated(kMountedNode, true);
   farm.Call(kPeer, &PathClient::Unlink, "/c");
   farm.RunFor(20s);

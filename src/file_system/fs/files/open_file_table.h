@@ -146,6 +146,9 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
 
   wal::Sequence last_sequence{};  // The last record that a flush must wait for.
   std::unique_ptr<PendingCreate> pending_create;
+  // The record of a create with NewInode::defers_durability, until its outcome is known.
+  wal::Sequence deferred_create_sequence{};
+  int deferred_create_errno = 0;                    // Of FileSystem::WaitForCreate.
   std::optional<PendingChange> pending_truncation;  // By an open with O_TRUNC.
   UnflushedBlocks unflushed_blocks;
   std::unique_ptr<UnflushedName> unflushed_name;

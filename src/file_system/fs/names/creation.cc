@@ -136,14 +136,19 @@ class NameInsertion {
             parent.GetInode().status.change_time};
   }
 
+  Entry MakeUncacheableEntry(const LockedInode& child) {
+    Entry entry = MakeEntry(child);
+    entry.is_cacheable = entry.attributes.is_cacheable = false;
+    return entry;
+  }
+
   // `make_value` converts the entry to the call's result.
   template <typename T, typename MakeValue = std::identity>
   Task<Result<T>> CommitDurably(const LockedInode& child, PendingResult<T>& pending,
                                 OpenFile* file = nullptr, MakeValue make_value = {}) {
     const wal::Sequence sequence = Commit(*child.cached, file, Visibility::kWhenDurable);
     // After a fence, no lock covers the pending value.
-    Entry entry = MakeEntry(child);
-    entry.is_cacheable = entry.attributes.is_cacheable = false;
+    const Entry entry = MakeUncacheableEntry(child);
     CO_TRY(co_await WaitForCommit<T>(session_, pending, sequence, make_value(entry)));
     // Returns the pending value if another call has changed the inode or the name meanwhile.
     const wal::Sequence later_sequence =
@@ -215,11 +220,39 @@ Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const 
   session.membership.GetScope().Spawn(session.PinOpenFile(number));
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(number);
   const auto add_handle = [id = *handle](Entry entry) { return OpenedFile{id, entry}; };
+  if (request.is_exclusive && request.defers_durability) {
+    file->deferred_create_sequence =
+        insertion.Commit(*child.cached, file.get(), Visibility::kWhenDurable);
+    // This sends the record at once.
+    session.membership.GetScope().Spawn(session.log.WaitUntilDurable(file->last_sequence));
+    co_return add_handle(insertion.MakeUncacheableEntry(child));
+  }
   if (request.is_exclusive) {
     co_return co_await insertion.CommitDurably(child, pending, file.get(), add_handle);
   }
   insertion.Commit(*child.cached, file.get(), Visibility::kImmediate);
   co_return add_handle(insertion.MakeEntry(child));
+}
+
+Task<Result<>> WaitForDeferredCreate(Session& session, OpenFile& file) {
+  if (file.deferred_create_sequence > session.log.GetDurableSequence()) {
+    co_await session.log.WaitUntilDurable(file.deferred_create_sequence);
+  }
+  file.deferred_create_sequence = 0;
+  if (file.deferred_create_errno != 0) co_return MakePosixError(file.deferred_create_errno);
+  co_return {};
+}
+
+void ResolveDeferredCreate(OpenFile& file, std::optional<wal::Sequence> last_sequence) {
+  if (std::exchange(file.deferred_create_sequence, 0) <= last_sequence.value_or(0)) return;
+  file.deferred_create_errno = last_sequence ? ESTALE : EIO;
+  if (!last_sequence) return;
+  // The file has never existed, so its close must neither store nor list anything.
+  file.has_write_mark = false;
+  file.buffer_mark = {};
+  file.unflushed_blocks.Clear();
+  file.unflushed_name.reset();
+  file.FailWritableHandles(EIO, /*drops_changes=*/false);
 }
 
 Task<Result<>> RedoCreate(Session& session, OpenFile& file) {

@@ -19,6 +19,11 @@ Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const 
                                     const NewInode& request, PendingResult<OpenedFile>& pending,
                                     std::optional<HandleId>& handle);
 
+// Implements FileSystem::WaitForCreate.
+Task<Result<>> WaitForDeferredCreate(Session& session, OpenFile& file);
+// Call after a fence, with the last record of the replayed log, which is unset if that was lost.
+void ResolveDeferredCreate(OpenFile& file, std::optional<wal::Sequence> last_sequence);
+
 // Repeats `file.pending_create`, whose record a fence has lost, with the same inode number.
 Task<Result<>> RedoCreate(Session& session, OpenFile& file);
 

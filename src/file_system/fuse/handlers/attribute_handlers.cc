@@ -198,10 +198,12 @@ Task<Result<>> ReplyWithAttributes(HandlerContext& context, Request& request,
   co_return Result<>{};
 }
 
-// open(2) checks the permissions of the file that it has created, which a peer can have freed
-// during a fence. After ESTALE, the kernel would repeat a creation that has taken effect.
+// open(2) checks the permissions of the file that it has created. After ESTALE the kernel repeats
+// the creation, which is right only if a fence has rolled it back. Otherwise a peer has freed the
+// file during a fence, or the outcome is unknown after a crash.
 Task<Result<>> ReplyToExclusiveCreator(HandlerContext& context, Request& request,
                                        fuse_getattr_in arguments) {
+  CO_TRY(co_await context.file_system.WaitForCreate(request.inode));
   const Result<> result =
       co_await ReplyWithAttributes(context, request, arguments, /*may_be_rename=*/false);
   if (!result && GetPosixErrno(result.error()) == ESTALE) co_return MakePosixError(EIO);

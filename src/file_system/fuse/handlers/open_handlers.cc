@@ -24,6 +24,18 @@ fs::OpenOptions ParseOpenFlags(uint32_t flags, uint32_t fuse_flags) {
   return options;
 }
 
+// The caller of a CREATE holds the kernel's lock of the directory. After its release, open(2)
+// checks the new file's permissions with a GETATTR, whose reply can wait for the record instead. If
+// a fence loses the record, the kernel must repeat the call. knfsd can send a CREATE without that
+// check.
+bool MayDeferDurability(const HandlerContext& context, const Request& request, const EntryKey& key,
+                        uint32_t flags) {
+  const ThreadId thread_id = request.call->thread_id;
+  return (flags & O_EXCL) != 0 && !SharedMemoryFiles::IsRegionName(key.name) &&
+         context.policy.lookups.CanRetryCreate(thread_id) &&
+         !context.processes.IsKernelThread(thread_id);
+}
+
 }  // namespace
 
 Task<Result<>> OpenHandlers::HandleCreate(Request& request) {
@@ -57,11 +69,13 @@ Task<Result<>> OpenHandlers::HandleCreate(Request& request) {
 // The kernel assumes that CREATE made the file, and checks no permission on it.
 Task<Result<std::optional<OpenHandlers::PreparedOpen>>> OpenHandlers::CreateOrOpenFile(
     Request& request, const EntryKey& key, fuse_create_in arguments) {
-  const fs::NewInode inode{.mode = arguments.mode,
-                           .umask = arguments.umask,
-                           .uid = request.header.uid,
-                           .gid = request.header.gid,
-                           .is_exclusive = (arguments.flags & (O_EXCL | O_DSYNC)) != 0};
+  const fs::NewInode inode{
+      .mode = arguments.mode,
+      .umask = arguments.umask,
+      .uid = request.header.uid,
+      .gid = request.header.gid,
+      .is_exclusive = (arguments.flags & (O_EXCL | O_DSYNC)) != 0,
+      .defers_durability = MayDeferDurability(context_, request, key, arguments.flags)};
   const Result<fs::OpenedFile> created = co_await RunWithPrivileges(context_, request, [&] {
     return context_.file_system.Create(request.inode, key.name, inode, &request.status);
   });

@@ -195,6 +195,8 @@ void RequestDispatcher::RecoverState(const SavedHandlers& saved,
     record.TakeUnknownReaders();
     record.RecordReader(file.opener_id);
     if (has_failed || file.needs_flush) record.ForbidTimeouts();
+    // Its open may still be in progress, and must not repeat a create of unknown outcome.
+    if (file.needs_flush) record.exclusive_creator_id = file.opener_id;
     if (has_failed && file.is_readable && file.is_writable) failed_mapper_inodes.insert(file.inode);
     inodes.insert(file.inode);
   }

@@ -65,7 +65,7 @@ void LookupPolicy::RecordRequest(const CallPointer& call, RequestKind kind, Fuse
     thread.found_entries = {};
     thread.lookup_parent = FuseNodeId::kNone;
     thread.attempt.reset();
-    thread.may_be_in_retry = false;
+    thread.may_have_been_in_retry = std::exchange(thread.may_be_in_retry, false);
     thread.retried_create.reset();
   }
 

@@ -98,6 +98,10 @@ class LookupPolicy {
   // Whether the kernel would repeat the thread's call after ESTALE for its current request. False
   // if that is uncertain.
   bool CanRetry(ThreadId thread_id) const;
+  // The same for the thread's CREATE and the permission check that follows it.
+  bool CanRetryCreate(ThreadId thread_id) const {
+    return CanRetry(thread_id) && !threads_.at(thread_id).may_have_been_in_retry;
+  }
   // The thread is in a call that attempts no move, so a successful one was that of an earlier call.
   void EndSuccessfulMove(ThreadId thread_id);
   // The retry of a rename finds `absent_key` absent, as it has been during the call.
@@ -183,6 +187,7 @@ class LookupPolicy {
     // Outlasts `retry`, until a request that is no part of a path walk. An open(2) with O_CREAT
     // looks up its last name between a failed permission check and the retry.
     bool may_be_in_retry = false;
+    bool may_have_been_in_retry = false;  // Its value before the latest such request.
     std::optional<EntryKey> absent_key;
     std::optional<NameVersion> stale_name;  // Its lookup got the ESTALE that started `retry`.
     std::optional<std::pair<EntryKey, fs::NewInode>> retried_create;

@@ -207,6 +207,10 @@ bool LinuxProcessInspector::IsGateway(ThreadId process_id) const {
   return fuse::IsGateway(process_id);
 }
 
+bool LinuxProcessInspector::IsKernelThread(ThreadId thread_id) const {
+  return fuse::IsKernelThread(thread_id);
+}
+
 ThreadId LinuxProcessInspector::FindProcessId(ThreadId thread_id) const {
   return fuse::FindProcessId(thread_id);
 }

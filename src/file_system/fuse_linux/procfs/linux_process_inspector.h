@@ -23,6 +23,7 @@ class LinuxProcessInspector final : public ProcessInspector {
   Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) override;
   void TagLockHolder(ThreadId process_id) override;
   bool IsGateway(ThreadId process_id) const override;
+  bool IsKernelThread(ThreadId thread_id) const override;
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   ThreadId FindProcessId(ThreadId thread_id) const override;
   bool IsThreadExiting(uint32_t pid) const override;

@@ -177,6 +177,15 @@ bool IsGateway(ThreadId process_id) {
   return ReadThreadFile(process_id, "comm") == "ganesha.nfsd\n";
 }
 
+// A kernel thread has no address space, and process group 0. Only a few programs have that group,
+// so most calls read no file. Unlike "stat", this one waits for no lock of the process.
+bool IsKernelThread(ThreadId thread_id) {
+  if (thread_id == ThreadId::kInvisible) return true;
+  if (getpgid(static_cast<pid_t>(thread_id)) > 0) return false;
+  const std::string page_counts = ReadThreadFile(thread_id, "statm");
+  return page_counts.empty() || page_counts.starts_with("0 ");
+}
+
 bool HasClosedFiles(ThreadId thread_id) {
   const std::string text = ReadThreadFile(thread_id, "status");
   const std::vector<uint32_t> table_size = ThreadStatus(text).GetNumbers("FDSize");

@@ -24,6 +24,8 @@ bool IsThreadBeingKilled(ThreadId thread_id);
 std::vector<ThreadId> ListAncestors(ThreadId thread_id);
 // Implements ProcessInspector::IsGateway. Never blocks.
 bool IsGateway(ThreadId process_id);
+// Implements ProcessInspector::IsKernelThread. Never blocks.
+bool IsKernelThread(ThreadId thread_id);
 // Whether the thread has exited, or has given up its descriptors in order to exit.
 bool HasClosedFiles(ThreadId thread_id);
 // Returns whether `stack`, the text of /proc/PID/stack, shows a thread that is allocating the inode
