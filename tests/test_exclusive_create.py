@@ -33,9 +33,8 @@ def test_open_returns_only_after_record(cluster):
     with start_creator(cluster) as creator:
         with cluster.keep_nodes_paused(0, 1):
             start_stalled_open(creator, path)
-            for _ in range(20):
-                time.sleep(0.01)
-                wait_until(lambda: is_waiting_for_reply(creator.process.pid))
+            time.sleep(0.2)  # Otherwise it may be waiting for an earlier request.
+            wait_until(lambda: is_waiting_for_reply(creator.process.pid))
         assert creator.read_result() == "True"
         assert (cluster.mounts[0] / "lock").exists()
 
@@ -54,7 +53,6 @@ def test_crash_neither_loses_nor_repeats_create(cluster, removes_file):
             time.sleep(4)  # The peer frees an inode 2 s after its last name.
         cluster.start_node(2)
         result = creator.read_result()
-        print(result, is_removed)
         assert result in ("True", "EIO", "ECONNABORTED")
         if is_removed:
             assert not (peer / "lock").exists()

@@ -260,6 +260,9 @@ class KernelCache {
   virtual void RecordBufferMark(InodeNumber /*inode*/) {}
   // The inode shows the file's pending loss; see FileSystem::ListCrashedFiles.
   virtual void RecordStoredLoss(InodeNumber /*inode*/) {}
+  // A call is about to wait for the time of a shared `directory`, which has `name` in `parent`.
+  virtual void RecordTimeQuery(InodeNumber /*directory*/, InodeNumber /*parent*/,
+                               std::string_view /*name*/) {}
   // A fence has ended every lock.
   virtual void InvalidateAll() {}
   // Returns those of `inodes` that a process may have changed under a file lock that a fence has
@@ -296,6 +299,8 @@ class FileSystem {
   // with EIO if its log was lost. Succeeds for any other file, and in the process that follows a
   // crash.
   virtual Task<Result<>> WaitForCreate(InodeNumber inode) = 0;
+  // A hint that a call is about to create `path`, whose parent may be `directory`.
+  virtual void PrefetchCreate(InodeNumber directory, std::string_view path) = 0;
 
   // Like RemoveDirectory, returns the inode that `name` referred to.
   virtual Task<Result<InodeNumber>> Unlink(InodeNumber parent, std::string name,

@@ -18,6 +18,7 @@
 #include "fs/files/running_programs.h"
 #include "fs/inode_update.h"
 #include "fs/names/creation.h"
+#include "fs/names/directory.h"
 #include "fs/names/directory_times.h"
 #include "fs/names/early_release.h"
 #include "fs/names/listing.h"
@@ -182,6 +183,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     if (!file) co_return {};
     co_return co_await runner_.Run<void>(
         [&](Session& session) { return WaitForDeferredCreate(session, *file); });
+  }
+
+  void PrefetchCreate(InodeNumber directory, std::string_view path) override {
+    if (Session* session = runner_.GetSession()) PrefetchCreatedName(*session, directory, path);
   }
 
   Task<Result<InodeNumber>> Unlink(InodeNumber parent, std::string name,

@@ -313,9 +313,11 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
     policy.lookups.RecordRequest(request.call, GetRequestKind(opcode), node, now);
   }
   context_.appends.RecordRequest(request, is_synchronous);
+  create_prefetcher_.PrepareRequest(request);
   ++running_handler_count_;
   const Result<> result = co_await RunHandler(request);
   --running_handler_count_;
+  create_prefetcher_.RecordCompletion(request);
   context_.cache.ScheduleSweep();
   statistics_.RecordRequest(request.header.opcode, request.inode,
                             context_.loop.GetTime() - request.start_time);

@@ -4,6 +4,7 @@
 
 #include "fuse/coherence/open_file_refresher.h"
 #include "fuse/coherence/working_directories.h"
+#include "fuse/handlers/create_prefetcher.h"
 #include "fuse/handlers/file_handlers.h"
 #include "fuse/handlers/file_lock_handlers.h"
 #include "fuse/handlers/open_handlers.h"
@@ -89,6 +90,10 @@ class RequestDispatcher final : public fs::KernelCache {
   void RecordBufferMark(fs::InodeNumber inode) override { handles_.MirrorFlushState(inode); }
   void RecordStoredLoss(fs::InodeNumber inode) override;
   void RecordLostLock(fs::InodeNumber inode, bool had_file_lock) override;
+  void RecordTimeQuery(fs::InodeNumber directory, fs::InodeNumber parent,
+                       std::string_view name) override {
+    create_prefetcher_.RecordTimeQuery(directory, parent, name);
+  }
   void InvalidateAll() override {
     context_.cache.RevokeAll();
     refresher_.StartRefreshes();
@@ -124,6 +129,7 @@ class RequestDispatcher final : public fs::KernelCache {
   IntrusiveList<Request> unanswered_requests_;
   FileLockHandlers file_locks_{context_, handles_, holders_, barrier_, unanswered_requests_};
   OpenHandlers opens_{context_, handles_, overlay_, file_locks_};
+  CreatePrefetcher create_prefetcher_{context_, unanswered_requests_};
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   int64_t& aborted_count_ = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");
   std::map<uint64_t, std::function<void(DeviceMessage)>> withdrawn_waits_;  // By `unique`.

@@ -104,6 +104,9 @@ class ProcessInspector {
   // Gives runnable threads a CPU for a moment, however low their priority is. It may have no
   // effect.
   virtual Task<> BoostThreads(std::vector<ThreadId> thread_ids) = 0;
+  // Returns the path of the thread's open(2) with O_CREAT, or the target of its rename(2). It is
+  // empty in any other call, or if the thread does not sleep within a few milliseconds.
+  virtual Task<std::string> ReadCreatedPath(ThreadId thread_id) = 0;
   // The remaining methods require that the threads wait for a reply.
   virtual Task<SystemCall> ReadSystemCall(ThreadId thread_id) = 0;
   // Whether `name` is the last name of the path that the thread's rmdir(2) removes or its rename(2)

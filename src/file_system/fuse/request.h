@@ -65,7 +65,8 @@ class Request : public IntrusiveListHook {
   fs::InodeNumber aliased_directory = 0;  // Set if a private alias may replace its entry.
   std::string lookup_name;                // Of a LOOKUP.
   bool is_abortable = true;
-  TimePoint alive_time;  // The caller had not been killed by then.
+  bool forbids_timeout = false;  // Of a GETATTR. See CreatePrefetcher.
+  TimePoint alive_time;          // The caller had not been killed by then.
 
  private:
   bool SendMessage(int posix_errno, std::span<const iovec> segments) {

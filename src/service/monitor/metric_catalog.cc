@@ -37,6 +37,7 @@ constexpr MetricDescription kCatalog[] = {
     {"fs_directories_settled_total", "Idle shared directories whose times this node stored."},
     {"fs_buffered_bytes", "Memory of written data that is not durable yet."},
     {"fs_commit_space_waits_total", "Commits that found no disk space, and will be repeated."},
+    {"fs_create_prefetches_total", "Buckets requested before the kernel sent their new names."},
     {"fs_directories_striped_total", "Directories that this node split into stripes."},
     {"quota_counted_inodes_total", "Inodes that this node has read to count them toward quotas."},
     {"fs_prefetched_directories_total", "Directories loaded ahead of a tree walk."},

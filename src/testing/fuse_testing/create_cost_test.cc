@@ -73,10 +73,39 @@ class CreateCostTest : public testing::Test, public sim::FaultTestFarm {
     return median;
   }
 
+  // Returns the round trips for each file of a thread.
+  double RunBurst(size_t thread_count, uint32_t flags) {
+    constexpr int kFileCount = 12;
+    const Duration start_time = GetSimulator().GetTime();
+    const int64_t call_count = SumMetric("rpc_remote_calls_total");
+    RunOnWriters(thread_count, [&](ModelProcess& process, size_t) -> Task<Result<>> {
+      for (int count = 0; count < kFileCount; ++count) {
+        co_await process.RunUserCode(kRoundTrip / 10);
+        CO_TRY(co_await PublishFile(process, "warm", flags));
+      }
+      co_return {};
+    });
+    const double round_trip_count = CountRoundTripsSince(start_time) / kFileCount;
+    fmt::print("{} threads, flags {:#o}: {:.1f} round trips and {:.1f} calls for each file\n",
+               thread_count, flags, round_trip_count,
+               static_cast<double>(SumMetric("rpc_remote_calls_total") - call_count) /
+                   static_cast<double>(kFileCount * thread_count * kWriterCount));
+    RunFor(5s);
+    return round_trip_count;
+  }
+
   std::vector<ModelKernel*> kernels_;
   std::vector<double> create_round_trips_;
   int64_t file_count_ = 0;
 };
+
+// One thread needs a round trip each for the bucket, the record of O_EXCL and the close.
+TEST_F(CreateCostTest, ThreadsOfOneNodeOverlapTheirRoundTrips) {
+  EXPECT_LE(RunBurst(1, O_EXCL), 3.5);
+  EXPECT_LE(RunBurst(4, O_EXCL), 3.8);
+  EXPECT_LE(RunBurst(4, 0), 3);
+  EXPECT_LE(RunBurst(32, O_EXCL), 12);
+}
 
 TEST_F(CreateCostTest, FirstCreateInSharedDirectory) {
   ShareDirectory("/shared", 0, 1);
@@ -85,13 +114,13 @@ TEST_F(CreateCostTest, FirstCreateInSharedDirectory) {
     co_await Sleep(static_cast<int64_t>(index) * 5 * kRoundTrip);
     co_return co_await PublishFile(process, "shared");
   });
-  EXPECT_LE(GetMedianCreateRoundTrips(), 5.5);
+  EXPECT_LE(GetMedianCreateRoundTrips(), 4.5);
   EXPECT_LE(SumMetric("footprint_declarations_total") - declaration_count, 2 * kWriterCount);
 }
 
 TEST_F(CreateCostTest, FirstCreateInNewDirectory) {
   RunOnWriters(1, [&](ModelProcess& process, size_t) { return PublishFile(process, "new"); });
-  EXPECT_LE(GetMedianCreateRoundTrips(), 12.5);
+  EXPECT_LE(GetMedianCreateRoundTrips(), 11.5);
 }
 
 }  // namespace

@@ -56,6 +56,7 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
     std::string removed_name;  // Empty if the node cannot read the paths of `system_call`.
     std::string removed_parent_path;
     bool is_kernel_thread = false;
+    std::string created_path;  // Of an open with O_CREAT, or the target of a rename.
   };
   using InodePointer = std::shared_ptr<ModelInode>;
 
@@ -170,6 +171,10 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) override {
     co_return threads_[std::to_underlying(thread_id)].removed_name == name;
+  }
+  Task<std::string> ReadCreatedPath(ThreadId thread_id) override {
+    co_await Sleep(100us + DrawDelay());
+    co_return threads_[std::to_underlying(thread_id)].created_path;
   }
   Task<std::string> ReadRemovedPath(ThreadId thread_id) override {
     const Thread& thread = threads_[std::to_underlying(thread_id)];

@@ -60,6 +60,7 @@ std::invoke_result_t<Operation, bool> ModelProcess::RunSystemCall(SystemCall cal
   auto result = co_await operation(false);
   if (!result && GetPosixErrno(result.error()) == ESTALE) result = co_await operation(true);
   thread_.state.is_runnable = thread_.state.is_blocked = false;
+  thread_.created_path.clear();
   co_return result;
 }
 
@@ -251,6 +252,7 @@ Task<Result<>> ModelProcess::RemoveName(std::string path, bool is_directory) {
 }
 
 Task<Result<>> ModelProcess::RenamePath(std::string source, std::string target, uint32_t flags) {
+  thread_.created_path = target;
   co_return co_await RunSystemCall(SystemCall::kRename, [&](bool revalidates) -> Task<Result<>> {
     const Location from = CO_TRY(co_await WalkToParent(source, revalidates));
     const Location to = CO_TRY(co_await WalkToParent(target, revalidates));
@@ -307,6 +309,7 @@ Task<Result<ModelProcess::Descriptor>> ModelProcess::OpenFile(std::string path, 
 
 Task<Result<ModelProcess::Descriptor>> ModelProcess::CreateFile(std::string path,
                                                                 uint32_t extra_flags) {
+  thread_.created_path = path;
   co_return co_await RunSystemCall(
       SystemCall::kOpen, [&](bool revalidates) -> Task<Result<Descriptor>> {
         const Location location = CO_TRY(co_await WalkToParent(path, revalidates));

@@ -21,6 +21,7 @@ struct BucketRequest : IntrusiveListHook {
   // The master may have read the block before it saw a change that this node made under X on the
   // directory, and that change can be home by the time the grant arrives.
   bool is_outdated = false;
+  std::shared_ptr<Event> prefetch_end;  // Set if a lookup should wait for this request.
 };
 
 // The group that takes a file's new data blocks, and how many bytes it has taken.

@@ -91,6 +91,10 @@ Task<Result<LockedInode>> LockInodeForAttributes(Session& session, InodeNumber i
     locked.queried_time = queried_time;
     if (queried_time || !NeedsTimeQuery(session, locked)) co_return locked;
     locked.pin = {};  // The master locks the directory too, possibly after a request for X.
+    if (session.kernel_cache != nullptr) {
+      session.kernel_cache->RecordTimeQuery(inode, locked.GetInode().parent,
+                                            locked.GetInode().name);
+    }
     queried_time = CO_TRY(co_await QueryDirectoryTime(session, *locked.cached));
   }
 }

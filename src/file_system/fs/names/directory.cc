@@ -58,7 +58,53 @@ void ConnectToStripeMasters(Session& session, const Inode& directory) {
   }
 }
 
+std::shared_ptr<Event> FindPrefetchEnd(const CachedInode& directory, BlockNumber number) {
+  for (const BucketRequest& request : directory.bucket_requests) {
+    if (request.number == number && request.prefetch_end) return request.prefetch_end;
+  }
+  return nullptr;
+}
+
+Task<> PrefetchAbsentBucket(Session& session, LockedInode directory, BlockNumber number) {
+  BucketRequest request{.number = number, .prefetch_end = std::make_shared<Event>()};
+  directory.cached->bucket_requests.push_back(request);
+  ++session.loop.GetMetrics().GetValue("fs_create_prefetches_total");
+  // The lookup reports any error.
+  std::ignore = co_await session.metadata.Read(number, directory.cached->number);
+  request.prefetch_end->Set();
+}
+
+// Removes the last component from `path`, and returns it.
+std::string_view ExtractLastName(std::string_view& path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  path.remove_suffix(name.size());
+  path = path.substr(0, path.find_last_not_of('/') + 1);
+  return name;
+}
+
 }  // namespace
+
+void PrefetchCreatedName(Session& session, InodeNumber directory, std::string_view path) {
+  const std::string_view name = ExtractLastName(path);
+  const std::string_view parent_name = ExtractLastName(path);
+  if (name.empty() || name.size() > kMaxNameLength ||
+      (session.locks.GetRights(directory) & lock::kRead) != 0) {
+    return;
+  }
+  std::optional<LockedInode> locked = TryLockInode(session, {directory, lock::kModeIS});
+  if (!locked || !locked->GetInode().IsStriped()) return;
+  // Otherwise the directory is probably an earlier component of the path.
+  if (directory != kRootInode && !parent_name.empty() && parent_name != "." &&
+      parent_name != locked->GetInode().name) {
+    return;
+  }
+  const BlockNumber number = GetBucketNumber(locked->GetInode(), name);
+  if (locked->cached->buckets.contains(number) ||
+      std::ranges::count(locked->cached->bucket_requests, number, &BucketRequest::number) > 0) {
+    return;
+  }
+  session.membership.GetScope().Spawn(PrefetchAbsentBucket(session, *std::move(locked), number));
+}
 
 Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
                                                    const std::string& name) {
@@ -68,6 +114,7 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
     cached.time.estimate_use = EstimateUse::kPathWalk;
   }
   const BlockNumber number = GetBucketNumber(cached.inode, name);
+  if (const std::shared_ptr<Event> end = FindPrefetchEnd(cached, number)) co_await end->Wait();
   if (const auto bucket = cached.buckets.find(number); bucket != cached.buckets.end()) {
     co_return CopyEntry(*bucket->second, name);
   }

@@ -12,6 +12,10 @@ namespace wutong::fs {
 Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
                                                    const std::string& name);
 
+// Implements FileSystem::PrefetchCreate. In a shared directory, locks the name's bucket if it is
+// absent, so that the lookup and the create need no message for it. Takes no lock on the directory.
+void PrefetchCreatedName(Session& session, InodeNumber directory, std::string_view path);
+
 // Returns the record of the latest provisional change that the entry or absence of `name` depends
 // on.
 wal::Sequence GetEntrySequence(const Session& session, const CachedInode& directory,

@@ -193,8 +193,10 @@ Task<Result<>> ReplyWithAttributes(HandlerContext& context, Request& request,
     CO_TRY(context.file_system.CheckHandle(arguments.fh));
     context.cache.RecordReader(record, request.call->thread_id);
   }
+  const bool has_timeout =
+      prepared.is_covered && (!request.forbids_timeout || prepared.attributes.is_cacheable);
   SendAttributes(context, request, *record, prepared.attributes,
-                 prepared.is_covered ? ChooseAttributeTimeout(prepared.attributes) : 0ns);
+                 has_timeout ? ChooseAttributeTimeout(prepared.attributes) : 0ns);
   co_return Result<>{};
 }
 

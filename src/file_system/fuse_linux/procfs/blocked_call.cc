@@ -1,5 +1,7 @@
 #include "fuse_linux/procfs/blocked_call.h"
 
+#include <climits>
+
 #include "fuse_linux/procfs/proc_parsers.h"
 #include "fuse_linux/procfs/proc_reader.h"
 
@@ -22,6 +24,21 @@ std::optional<BlockedCall> ReadBlockedCall(ThreadId thread_id,
 #endif
   }
   return BlockedCall{.arguments = call->arguments};
+}
+
+std::string ReadThreadPath(ThreadId thread_id, uint64_t address) {
+  // No read crosses a page boundary, beyond which the path's mapping may end.
+  using Chunk = std::array<char, 256>;
+  std::string path;
+  while (path.size() < PATH_MAX) {
+    const size_t size = sizeof(Chunk) - (address % sizeof(Chunk));
+    const Chunk chunk = ReadThreadMemory<Chunk>(thread_id, address, size).value_or(Chunk());
+    const std::string_view bytes(chunk.data(), size);
+    path += bytes.substr(0, bytes.find('\0'));
+    if (bytes.contains('\0')) break;
+    address += size;
+  }
+  return path;
 }
 
 std::optional<iocb> ReadSubmittedRequest(ThreadId thread_id, const BlockedCall& submit,

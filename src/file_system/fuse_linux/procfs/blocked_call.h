@@ -9,6 +9,7 @@
 #include <bit>
 #include <optional>
 #include <span>
+#include <string>
 
 #include "fuse/policy/kernel_types.h"
 
@@ -44,6 +45,12 @@ std::optional<BlockedCall> ReadBlockedCall(ThreadId thread_id,
 // `submit` is a call of io_submit(2).
 std::optional<iocb> ReadSubmittedRequest(ThreadId thread_id, const BlockedCall& submit,
                                          uint64_t index);
+
+// Returns the string at `address`, as far as it is readable. Stops after about PATH_MAX bytes.
+std::string ReadThreadPath(ThreadId thread_id, uint64_t address);
+
+// The i386 numbers equal those of unrelated native calls.
+constexpr CallNumbers MakeNativeCall(int number) { return {CallKind::kUnknown, number, number}; }
 
 template <typename T>
 std::optional<T> ReadThreadMemory(ThreadId thread_id, uint64_t address, size_t size = sizeof(T)) {

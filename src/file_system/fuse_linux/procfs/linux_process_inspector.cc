@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "fuse_linux/mounts/mount_table.h"
+#include "fuse_linux/procfs/creation_call.h"
 #include "fuse_linux/procfs/holder_tag.h"
 #include "fuse_linux/procfs/mapped_buffers.h"
 #include "fuse_linux/procfs/priority_inheritance.h"
@@ -149,6 +150,17 @@ Task<bool> LinuxProcessInspector::IsRemovingUnmountedName(ThreadId thread_id, st
   if (co_await ReadBlockedCall(workers_, ReadRemovedName, thread_id) != name) co_return false;
   co_return !co_await workers_.RunFunction(kProcesses, true,
                                            std::bind_front(HasMountBelowName, mount_device_, name));
+}
+
+Task<std::string> LinuxProcessInspector::ReadCreatedPath(ThreadId thread_id) {
+  constexpr Duration kMaxRetryDelay = 2ms;
+  for (Duration delay = 100us;; delay *= 4) {
+    std::optional<std::string> path =
+        co_await workers_.RunFunction(kProcesses, std::optional(std::string()),
+                                      std::bind_front(fuse::ReadCreatedPath, thread_id));
+    if (path || delay > kMaxRetryDelay) co_return std::move(path).value_or("");
+    co_await Sleep(delay);
+  }
 }
 
 Task<std::string> LinuxProcessInspector::ReadRemovedPath(ThreadId thread_id) {

@@ -34,6 +34,7 @@ class LinuxProcessInspector final : public ProcessInspector {
   Task<> BoostThreads(std::vector<ThreadId> thread_ids) override;
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) override;
+  Task<std::string> ReadCreatedPath(ThreadId thread_id) override;
   Task<std::string> ReadRemovedPath(ThreadId thread_id) override;
   Task<std::optional<std::vector<MappedBuffer>>> FindMappedBuffers(ThreadId thread_id,
                                                                    uint64_t serial_number,

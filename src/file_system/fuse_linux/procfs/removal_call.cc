@@ -3,15 +3,10 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include <climits>
-
 #include "fuse_linux/procfs/blocked_call.h"
 
 namespace wutong::fuse {
 namespace {
-
-// The i386 numbers equal those of unrelated native calls.
-constexpr CallNumbers MakeNativeCall(int number) { return {CallKind::kUnknown, number, number}; }
 
 constexpr CallNumbers kRemovalCalls[] = {
 #ifdef SYS_rmdir
@@ -44,14 +39,7 @@ uint64_t GetPathAddress(const BlockedCall& call) {
 std::optional<std::string> ReadRemovedPath(ThreadId thread_id) {
   const std::optional<BlockedCall> call = ReadBlockedCall(thread_id, kRemovalCalls);
   if (!call) return std::nullopt;
-  std::string path;
-  // A longer read could extend beyond the path's mapping.
-  for (uint64_t address = GetPathAddress(*call); path.size() < PATH_MAX; ++address) {
-    const char character = ReadThreadMemory<char>(thread_id, address).value_or('\0');
-    if (character == '\0') break;
-    path += character;
-  }
-  return path;
+  return ReadThreadPath(thread_id, GetPathAddress(*call));
 }
 
 std::optional<std::string> ReadRemovedName(ThreadId thread_id) {

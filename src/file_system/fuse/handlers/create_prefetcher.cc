@@ -1,0 +1,83 @@
+#include "fuse/handlers/create_prefetcher.h"
+
+namespace wutong::fuse {
+namespace {
+
+// A hint takes about a tenth of this, and one more GETATTR.
+constexpr Duration kMinSlowLookupDuration = 1ms;
+constexpr Duration kMaxConcurrentCreateInterval = 100ms;
+constexpr Duration kActivityLifetime = 1s;
+
+}  // namespace
+
+// Without a timeout, each path walk sends a GETATTR of the directory before it waits for its lock.
+void CreatePrefetcher::PrepareRequest(Request& request) const {
+  request.forbids_timeout =
+      request.header.opcode == FUSE_GETATTR && HasQueuedCreates(request.inode);
+}
+
+void CreatePrefetcher::RecordCompletion(const Request& request) {
+  const TimePoint now = context_.loop.GetTime();
+  if (request.header.opcode == FUSE_CREATE) {
+    RecordCreate(request);
+  } else if (request.header.opcode == FUSE_LOOKUP) {
+    if (now < request.start_time + kMinSlowLookupDuration) return;
+    const auto activity = activities_.find(request.inode);
+    if (activity != activities_.end()) activity->second.slow_lookup_time = now;
+  } else if (request.forbids_timeout && MayBeLocked(request.inode)) {
+    tasks_.Spawn(PrefetchName(request.call->thread_id, request.inode));
+  }
+}
+
+void CreatePrefetcher::RecordTimeQuery(fs::InodeNumber directory, fs::InodeNumber parent,
+                                       std::string_view name) {
+  for (const Request& request : unanswered_requests_) {
+    const uint32_t opcode = request.header.opcode;
+    if ((opcode == FUSE_GETATTR && request.inode == directory) ||
+        (opcode == FUSE_LOOKUP && request.inode == parent && request.lookup_name == name)) {
+      tasks_.Spawn(PrefetchName(request.call->thread_id, directory));
+    }
+  }
+}
+
+void CreatePrefetcher::RecordCreate(const Request& request) {
+  const TimePoint now = context_.loop.GetTime();
+  if (now >= next_sweep_time_) {
+    next_sweep_time_ = now + kActivityLifetime;
+    std::erase_if(activities_, [now](const auto& entry) {
+      return now >= entry.second.create_time + kActivityLifetime;
+    });
+  }
+  const auto [entry, is_new] = activities_.try_emplace(request.inode);
+  Activity& activity = entry->second;
+  if (!is_new && activity.creator_id != request.call->thread_id &&
+      now < activity.create_time + kMaxConcurrentCreateInterval) {
+    activity.concurrent_create_time = now;
+  }
+  activity.creator_id = request.call->thread_id;
+  activity.create_time = now;
+}
+
+bool CreatePrefetcher::HasQueuedCreates(fs::InodeNumber directory) const {
+  const auto activity = activities_.find(directory);
+  return activity != activities_.end() &&
+         context_.loop.GetTime() <
+             std::min(activity->second.concurrent_create_time, activity->second.slow_lookup_time) +
+                 kActivityLifetime;
+}
+
+bool CreatePrefetcher::MayBeLocked(fs::InodeNumber directory) const {
+  return std::ranges::any_of(unanswered_requests_, [directory](const Request& request) {
+    return request.inode == directory &&
+           (request.header.opcode == FUSE_LOOKUP || !request.changed_keys.empty());
+  });
+}
+
+Task<> CreatePrefetcher::PrefetchName(ThreadId thread_id, fs::InodeNumber directory) {
+  if (thread_id == ThreadId::kInvisible || !inspected_ids_.insert(thread_id).second) co_return;
+  const std::string path = co_await context_.processes.ReadCreatedPath(thread_id);
+  inspected_ids_.erase(thread_id);
+  context_.file_system.PrefetchCreate(directory, path);
+}
+
+}  // namespace wutong::fuse
