@@ -241,6 +241,9 @@ class KernelCache {
   // A peer has changed a file's contents and left it with `size`. Returns when no descriptor or
   // mapping can read older bytes or stop before the file's end, and may be cancelled.
   virtual Task<> RefreshContents(InodeNumber /*inode*/, uint64_t /*size*/) { co_return; }
+  // Call after InvalidateInode. Until this node locks the file again, RefreshContents has nothing
+  // to do for a smaller size than the result.
+  virtual uint64_t GetMinRefreshSize(InodeNumber /*inode*/) { return 0; }
 
   // A peer is about to see this node's changes, also those whose callers have not yet returned: to
   // `inode` and its entries, or only to the entries of `directory` (if unset, of any directory).

@@ -84,6 +84,9 @@ class RequestDispatcher final : public fs::KernelCache {
   void InvalidateName(fs::InodeNumber inode) override;
   Task<> RefreshInode(fs::InodeNumber inode) override;
   Task<> RefreshContents(fs::InodeNumber inode, uint64_t size) override;
+  uint64_t GetMinRefreshSize(fs::InodeNumber inode) override {
+    return context_.cache.GetMinRefreshSize(FuseNodeId{inode});
+  }
   void PublishInodeChanges(fs::InodeNumber inode) override;
   void PublishNameChanges(std::optional<fs::InodeNumber> directory) override;
   Task<> WaitForInodeInvalidation(fs::InodeNumber inode) override;

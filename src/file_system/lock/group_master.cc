@@ -289,8 +289,8 @@ void GroupMaster::SendPage(Incarnation client, RequestId id, Result<ScanPage> pa
   mastership_->Send(client, ReadResultMessage{id, *std::move(page)});
 }
 
-LockStatus GroupMaster::GetStatus(BlockNumber name) const {
-  LockStatus status = table_->GetStatus(name);
+LockStatus GroupMaster::GetStatus(BlockNumber name, std::optional<uint64_t> refresh_size) const {
+  LockStatus status = table_->GetStatus(name, refresh_size);
   if (!has_table_) status.unreported.assign(unreported_.begin(), unreported_.end());
   if (const Incarnation blocker = table_->FindBlocker({name})) status.unreported.push_back(blocker);
   return status;

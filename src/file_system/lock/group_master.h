@@ -38,7 +38,7 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
 
   const Mastership& GetMastership() const { return *mastership_; }
   LockTable& GetTable() { return *table_; }
-  LockStatus GetStatus(BlockNumber name) const;
+  LockStatus GetStatus(BlockNumber name, std::optional<uint64_t> refresh_size) const;
 
  private:
   using Self = std::shared_ptr<GroupMaster>;

@@ -102,6 +102,9 @@ class CachingLockClient final : public LockClient,
   void AttachToRelease(BlockNumber name, Block block) override {
     releaser_.AttachToRelease(name, std::move(block));
   }
+  void SetMinRefreshSize(BlockNumber name, uint64_t size) override {
+    releaser_.SetMinRefreshSize(name, size);
+  }
   std::optional<Block> TakeGrantAttachment() override {
     return std::exchange(grant_attachment_, std::nullopt);
   }

@@ -139,6 +139,9 @@ class LockClient {
   virtual void ReleaseForReaders(BlockNumber name) = 0;
   // Call during PrepareRelease. The master may pass `block` on with its next grant of S.
   virtual void AttachToRelease(BlockNumber name, Block block) = 0;
+  // Call during a PrepareRelease of kRead, after its last suspension. Until this node next gives up
+  // kRead, QueryLockStatus may omit it for a `refresh_size` below `size`.
+  virtual void SetMinRefreshSize(BlockNumber name, uint64_t size) = 0;
   // Call during OnBlockGranted. Returns the block that the last holder has attached, if any.
   virtual std::optional<Block> TakeGrantAttachment() = 0;
   // Returns once the master has handled the releases of `name` that wait for no pin.

@@ -33,7 +33,7 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
     membership_.SetLeaveHook([this] { return HandOverAllTables(); });
     membership_.Serve<LockStatusRequest>(
         [this](rpc::CallHeader /*header*/, LockStatusRequest request) {
-          return GetStatus(request.name);
+          return GetStatus(request.name, request.refresh_size);
         });
     membership_.AddMapObserver([this](const auto& groups) { HandleMapChange(groups); });
     std::vector<GroupId> all_groups(membership_.GetMap().groups.size());
@@ -74,13 +74,14 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
     });
   }
 
-  rpc::ResponseTask<LockStatusRequest> GetStatus(BlockNumber name) {
+  rpc::ResponseTask<LockStatusRequest> GetStatus(BlockNumber name,
+                                                 std::optional<uint64_t> refresh_size) {
     const auto group = groups_.find(GetGroupId(name));
     if (group == groups_.end()) {
       co_return MakeError(ErrorCode::kUnavailable, "node {} is not the lock master of group {}",
                           membership_.GetNodeId(), GetGroupId(name));
     }
-    co_return group->second->GetStatus(name);
+    co_return group->second->GetStatus(name, refresh_size);
   }
 
   void HandleMapChange(const std::vector<GroupId>& changed_groups) {
@@ -197,13 +198,14 @@ std::unique_ptr<LockMaster> CreateLockMaster(cluster::Membership& membership,
                                                 options);
 }
 
-Task<Result<LockStatus>> QueryLockStatus(cluster::Membership& membership, BlockNumber name) {
+Task<Result<LockStatus>> QueryLockStatus(cluster::Membership& membership, BlockNumber name,
+                                         std::optional<uint64_t> refresh_size) {
   const auto& groups = membership.GetMap().groups;
   const GroupId group = GetGroupId(name);
   const std::optional<NodeId> master =
       group < groups.size() ? groups[group].GetPrimary() : std::nullopt;
   if (!master) co_return MakeError(ErrorCode::kUnavailable, "group {} has no lock master", group);
-  co_return co_await membership.Call(*master, LockStatusRequest{name},
+  co_return co_await membership.Call(*master, LockStatusRequest{name, refresh_size},
                                      {.timeout = kStatusQueryTimeout});
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "block/block_client.h"
@@ -55,9 +56,13 @@ struct LockStatus {
   std::vector<Incarnation> unreported;
   // How often this master has granted IX without X, for any lock of the group.
   uint64_t intent_write_grant_count = 0;
+  bool omits_other_holders = false;  // Than one of X. See QueryLockStatus.
 };
 
 // Asks the master of `name`, once. Fails with kUnavailable if there is none, or with kTimeout.
-Task<Result<LockStatus>> QueryLockStatus(cluster::Membership& membership, BlockNumber name);
+// With `refresh_size`, the master may omit the waiters, and the holders whose latest
+// LockClient::SetMinRefreshSize was larger.
+Task<Result<LockStatus>> QueryLockStatus(cluster::Membership& membership, BlockNumber name,
+                                         std::optional<uint64_t> refresh_size = std::nullopt);
 
 }  // namespace wutong::lock

@@ -43,6 +43,7 @@ struct ReleaseMessage {
   BlockNumber name = 0;
   LockRights rights = 0;
   std::optional<Block> attachment;  // For the next grant of S. The master may drop it.
+  uint64_t min_refresh_size = 0;    // If `rights` has kRead. See LockClient::SetMinRefreshSize.
 };
 struct ReadMessage {
   RequestId id = 0;
@@ -160,8 +161,10 @@ struct ProbeRequest {
 
 struct LockStatusRequest {
   static constexpr rpc::MethodId kMethod = 43;
+  static constexpr size_t kBaseFieldCount = 1;
   using Response = LockStatus;
   BlockNumber name = 0;
+  std::optional<uint64_t> refresh_size;  // See QueryLockStatus.
 };
 
 // Whether the master of `group` serves nothing until `incarnation` has reported or been replayed.

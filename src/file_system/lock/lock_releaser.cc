@@ -52,6 +52,10 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
       message.attachment = std::move(attachment->second);
       attachments_.erase(attachment);
     }
+    if (const auto size = min_refresh_sizes_.find(lock.name); size != min_refresh_sizes_.end()) {
+      message.min_refresh_size = size->second;
+      min_refresh_sizes_.erase(size);
+    }
     router_.Send(group, std::move(message), urgency);
     lock.releasing = 0;
     if (lock.revoking == 0) {

@@ -31,6 +31,9 @@ class LockReleaser {
   // See LockClient::AttachToRelease.
   void AttachToRelease(BlockNumber name, Block block) { attachments_[name] = std::move(block); }
 
+  // See LockClient::SetMinRefreshSize.
+  void SetMinRefreshSize(BlockNumber name, uint64_t size) { min_refresh_sizes_[name] = size; }
+
   // Starts the tasks that the state of `lock` requires. None calls the owner before it suspends.
   void StartDueReleases(CachedLock& lock) {
     TaskScope& scope = membership_.GetScope();
@@ -76,6 +79,7 @@ class LockReleaser {
   // By lock: notifies the task that waits for its open deadline.
   boost::unordered_flat_map<BlockNumber, Condition*> open_waits_;
   boost::unordered_flat_map<BlockNumber, Block> attachments_;  // By lock, during PrepareRelease.
+  boost::unordered_flat_map<BlockNumber, uint64_t> min_refresh_sizes_;  // Likewise.
 };
 
 }  // namespace wutong::lock

@@ -129,6 +129,11 @@ void LockState::RemoveRights(Incarnation client, LockRights rights, TimePoint no
   }
 }
 
+void LockState::SetMinRefreshSize(Incarnation client, uint64_t size) {
+  const auto holder = FindHolder(client);
+  if (holder != holders_.end() && holder->client == client) holder->min_refresh_size = size;
+}
+
 void LockState::CancelRevokes(Incarnation client) {
   const auto holder = FindHolder(client);
   if (holder != holders_.end() && holder->client == client) holder->revoked = 0;

@@ -15,7 +15,8 @@ class LockState {
   struct Holder {
     Incarnation client = 0;
     LockRights rights = 0;
-    LockRights revoked = 0;  // Of `rights`.
+    LockRights revoked = 0;         // Of `rights`.
+    uint64_t min_refresh_size = 0;  // From its latest release of kRead.
   };
   struct Request {
     Incarnation client = 0;
@@ -47,6 +48,8 @@ class LockState {
 
   void AddRights(Incarnation client, LockRights rights);
   void RemoveRights(Incarnation client, LockRights rights, TimePoint now);
+  // Does nothing unless `client` is a holder.
+  void SetMinRefreshSize(Incarnation client, uint64_t size);
   // Forgets the revokes that `client` has been sent, so that TakeRevokes repeats those still
   // needed.
   void CancelRevokes(Incarnation client);

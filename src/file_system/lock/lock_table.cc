@@ -38,6 +38,9 @@ void LockTable::Release(Incarnation client, const ReleaseMessage& release) {
   const auto lock = locks_.find(release.name);
   if (lock == locks_.end()) return;
   RemoveRights(lock->second.state, client, release.rights);
+  if ((release.rights & kRead) != 0) {
+    lock->second.state.SetMinRefreshSize(client, release.min_refresh_size);
+  }
   if (release.attachment) lock->second.state.AttachToNextGrant(*release.attachment);
   AdvanceLock(lock);
 }
@@ -250,7 +253,7 @@ std::vector<LockHolder> LockTable::ListHolders() const {
   return holders;
 }
 
-LockStatus LockTable::GetStatus(BlockNumber name) const {
+LockStatus LockTable::GetStatus(BlockNumber name, std::optional<uint64_t> refresh_size) const {
   LockStatus status{.master = mastership_->membership.GetNodeId(),
                     .intent_write_grant_count = intent_write_grant_count_};
   const auto lock = locks_.find(name);
@@ -262,8 +265,13 @@ LockStatus LockTable::GetStatus(BlockNumber name) const {
     }
   };
   for (const LockState::Holder& holder : lock->second.state.GetHolders()) {
-    append(status.holders, holder.client, holder.rights);
+    if (refresh_size && *refresh_size < holder.min_refresh_size) {
+      status.omits_other_holders |= (holder.rights & kWrite) == 0;
+    } else {
+      append(status.holders, holder.client, holder.rights);
+    }
   }
+  if (refresh_size) return status;
   for (const LockState::Request& request : lock->second.state.ListRequests()) {
     append(status.waiters, request.client, request.minimum);
   }

@@ -49,7 +49,7 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   std::vector<Incarnation> ListWriters(BlockRange range, Incarnation excluded) const;
   std::vector<HeldLock> ListHeldLocks(Incarnation client) const;
   std::vector<LockHolder> ListHolders() const;
-  LockStatus GetStatus(BlockNumber name) const;
+  LockStatus GetStatus(BlockNumber name, std::optional<uint64_t> refresh_size) const;
 
  private:
   struct Entry {

@@ -71,6 +71,16 @@ class HotNameCostTest : public testing::TestWithParam<size_t>, public sim::Fault
     return cost;
   }
 
+  // Node 0 writes `contents` at the start of the file, and closes it.
+  int64_t CountRefreshesOfOverwrite(const std::string& contents) {
+    const std::string metric = "rpc_method_87_requests_total";
+    const int64_t refresh_count = SumMetric(metric);
+    const fs::HandleId handle = Call(0, &PathClient::Open, "/job/file", O_WRONLY);
+    Call(0, &PathClient::Write, handle, 0, contents);
+    Call(0, &PathClient::Close, handle);
+    return SumMetric(metric) - refresh_count;
+  }
+
   std::vector<ModelKernel*> kernels_;
 };
 
@@ -97,6 +107,7 @@ TEST_P(HotNameCostTest, OpenAppendAndClose) {
         co_return {};
       });
   EXPECT_LE(cost.round_trip_count, 2.75);
+  EXPECT_LE(cost.call_count, 18);
   const std::string contents = Call(0, &PathClient::ReadFile, "/job/file");
   EXPECT_EQ(contents.size(), GetParam() * kLineCount * FormatLine(0, 0).size());
   for (size_t index = 0; index < GetParam(); ++index) {
@@ -117,6 +128,32 @@ TEST_P(HotNameCostTest, AppendToOpenFile) {
         co_return {};
       });
   EXPECT_LE(cost.round_trip_count, 2.75);
+  EXPECT_LE(cost.call_count, 18);
+}
+
+// As when all nodes wait for a file lock on a counter.
+TEST_P(HotNameCostTest, CloseCallsOnlyReadersThatHavePagesOrTooSmallSize) {
+  Call(0, &PathClient::WriteFile, "/job/file", "10");
+  std::vector<ModelProcess::Descriptor> files(GetParam());
+  // The first open of each node is write-only, and a change follows it.
+  for (const uint32_t flags : {O_WRONLY, O_RDONLY}) {
+    MeasureProgram(1, [&](ModelProcess& process, size_t index) -> Task<Result<>> {
+      files[index] = CO_TRY(co_await OpenAndGetStatus(process, flags));
+      co_return {};
+    });
+    RunFor(1s);
+    EXPECT_EQ(CountRefreshesOfOverwrite("11"), 0);
+  }
+
+  ModelProcess reader(*kernels_[1], /*uid=*/0);
+  EXPECT_EQ(RunTask(1, reader.ReadPage(files[1], 0)).value(), "11");
+  EXPECT_EQ(CountRefreshesOfOverwrite("12"), 1);
+  EXPECT_TRUE(files[1].inode->pages.empty());
+
+  EXPECT_GE(CountRefreshesOfOverwrite("100"), GetParam() - 1);
+  for (size_t index = 1; index < GetParam(); ++index) {
+    EXPECT_EQ(files[index].inode->attributes.size, 3) << index;
+  }
 }
 
 TEST_P(HotNameCostTest, RenameAndRead) {

@@ -155,6 +155,10 @@ Task<std::optional<Block>> PrepareLockRelease(Session& session, KernelCache* ker
 
   if (release.tag == kInodeTag) {
     AttachDataForReader(session, release);
+    if (kernel_cache != nullptr && (release.dropped & lock::kRead) != 0 &&
+        session.locks.MayHoldRights(release.name, lock::kOpen)) {
+      session.locks.SetMinRefreshSize(release.name, kernel_cache->GetMinRefreshSize(release.name));
+    }
     if (const auto file = session.open_files.FindFile(release.name)) {
       session.write_back.ReleaseDurableChanges(*file);
     }

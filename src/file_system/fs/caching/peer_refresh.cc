@@ -83,16 +83,20 @@ Task<> AppendHolders(Session& session, RefreshInodeRequest request,
       (session.locks.GetRights(request.inode) & lock::GetConflictingRights(rights)) != 0) {
     co_return;
   }
+  const std::optional<uint64_t> file_size =
+      request.is_for_readers ? std::optional(std::min(request.size, kMaxFileSize)) : std::nullopt;
   for (;; co_await Sleep(kRetryInterval)) {
     // A peer's open revokes X, so an empty list stays valid for as long as this node holds it.
     const std::optional<LockedInode> locked =
         request.is_for_readers ? TryLockInode(session, {request.inode, lock::kModeX})
                                : std::nullopt;
-    const auto nodes = co_await ListPossibleHolders(session, request.inode, rights);
-    if (!nodes) continue;
-    if (locked && nodes->empty() && !session.restart_reservations.IsInodeReserved(request.inode))
+    const auto targets = co_await ListRefreshTargets(session, request.inode, rights, file_size);
+    if (!targets) continue;
+    if (locked && targets->nodes.empty() && !targets->omits_holders &&
+        !session.restart_reservations.IsInodeReserved(request.inode)) {
       locked->cached->is_unshared = true;
-    for (const NodeId node : *nodes) refreshes.push_back({node, request});
+    }
+    for (const NodeId node : targets->nodes) refreshes.push_back({node, request});
     co_return;
   }
 }

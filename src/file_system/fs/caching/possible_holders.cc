@@ -12,6 +12,12 @@ constexpr size_t kMaxUnreportedNodeCount = 8;
 
 Task<Result<std::vector<NodeId>>> ListPossibleHolders(Session& session, InodeNumber inode,
                                                       lock::LockRights rights) {
+  co_return CO_TRY(co_await ListRefreshTargets(session, inode, rights, std::nullopt)).nodes;
+}
+
+Task<Result<RefreshTargets>> ListRefreshTargets(Session& session, InodeNumber inode,
+                                                lock::LockRights rights,
+                                                std::optional<uint64_t> file_size) {
   const cluster::ClusterMap& map = session.membership.GetMap();
   std::vector<NodeId> nodes;
   const auto add_peer = [&](Incarnation incarnation) {
@@ -22,9 +28,10 @@ Task<Result<std::vector<NodeId>>> ListPossibleHolders(Session& session, InodeNum
   // No lock master answers until a replica returns, but a flush needs only the logs.
   if (!map.IsWritable(GetGroupId(inode))) {
     for (const auto& [id, node] : map.nodes) add_peer(node.incarnation);
-    co_return nodes;
+    co_return RefreshTargets{std::move(nodes)};
   }
-  const lock::LockStatus status = CO_TRY(co_await lock::QueryLockStatus(session.membership, inode));
+  const lock::LockStatus status =
+      CO_TRY(co_await lock::QueryLockStatus(session.membership, inode, file_size));
   for (const Incarnation unreported : status.unreported) add_peer(unreported);
   if (nodes.size() > kMaxUnreportedNodeCount) {
     co_return MakeError(ErrorCode::kUnavailable, "the master of inode {} is rebuilding", inode);
@@ -32,7 +39,7 @@ Task<Result<std::vector<NodeId>>> ListPossibleHolders(Session& session, InodeNum
   for (const lock::LockParticipant& holder : status.holders) {
     if ((holder.rights & rights) != 0) add_peer(holder.incarnation);
   }
-  co_return nodes;
+  co_return RefreshTargets{std::move(nodes), status.omits_other_holders};
 }
 
 }  // namespace wutong::fs

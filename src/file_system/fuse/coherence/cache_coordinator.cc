@@ -468,6 +468,14 @@ Task<> CacheCoordinator::RefreshContents(FuseNodeId node, uint64_t size) {
   }
 }
 
+// A new handle, a page or a smaller size needs the file's lock, and is recorded before its release.
+uint64_t CacheCoordinator::GetMinRefreshSize(FuseNodeId node) {
+  const InodePointer record = policy_.inodes.FindRecord(node);
+  if (!record || !record->HasReadableHandle()) return UINT64_MAX;
+  if (record->HasPages() || !record->ListCalls(KernelInode::Effect::kChangesSize).empty()) return 0;
+  return record->GetMinimumSize() + 1;
+}
+
 void CacheCoordinator::ExpireSuspectEntries(const EntryList& entries) {
   for (const auto& entry : entries) {
     const InodePointer record = policy_.inodes.FindRecord(entry->node);

@@ -74,6 +74,8 @@ class CacheCoordinator {
   PageDrops& GetPageDrops() { return page_drops_; }
   // Implements KernelCache::RefreshContents.
   Task<> RefreshContents(FuseNodeId node, uint64_t size);
+  // Implements KernelCache::GetMinRefreshSize.
+  uint64_t GetMinRefreshSize(FuseNodeId node);
   void RecordReader(const InodePointer& record, ThreadId thread_id);
   // Returns when `readers` have left the cached reads that they are in.
   Task<> WaitForReaders(InodePointer record, std::vector<ThreadId> readers, ThreadId own_thread_id);
