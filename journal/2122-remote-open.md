@@ -15,7 +15,10 @@
 **The second call** was an acknowledgement, 1 s later, so that the master could free the grant. A benchmark whose reader always has the same writer shares it, and so never showed it.
 A sender now drops an attachment once it has sent it, and a master may retain 10 KiB instead of 4 for each peer.
 
-**Tests.** `RemoteOpenCostTest`, also with a reset connection and a crash of the writer during the grant.
+**The later release.** A node whose cache of locks is full releases one for each open. Such a release now waits up to 6 s for another call to its master, and a revoke sends it at once.
+With 64 masters and a call to each every 2.5 s, the calls per acquired lock fell from 1.90 to 1.06. A larger cluster already deferred them for longer, so it gains less. A release that the master has asked for does not wait so.
+
+**Tests.** `RemoteOpenCostTest`, also with a reset connection and a crash of the writer during the grant; `EvictedLocksTest`.
 
 ## Why it stays at two round trips
 

@@ -396,6 +396,7 @@ class CachingLockClient final : public LockClient,
       lock->requested |= revoke.requested;
       lock->has_fallback |= revoke.has_fallback;
       lock->is_polled = revoke.is_polled;
+      lock->is_revoked = true;
     }
     if (lock->activity && !lock->activity->postponed_messages.empty()) {
       lock->activity->postponed_messages.emplace_back(revoke);

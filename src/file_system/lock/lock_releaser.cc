@@ -42,10 +42,10 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
 
     const GroupId group = GetGroupId(lock.name);
     Urgency urgency = lock.requested != 0 ? Urgency::kImmediate : Urgency::kDeferred;
-    // Peers rarely ask for a block that has been removed, such as the bucket of a temporary name.
-    if (lock.requested == 0 && block && !block->IsPresent() && router_.ExpectsSharedCalls()) {
-      urgency = Urgency::kPiggybacked;
-    }
+    // Peers rarely ask for a block that has been removed, such as the bucket of a temporary name,
+    // or change a file that this node has only read and now evicts.
+    const bool is_rarely_awaited = block ? !block->IsPresent() : (dropped & ~kModeS) == 0;
+    if (lock.requested == 0 && !lock.is_revoked && is_rarely_awaited) urgency = GetLowestUrgency();
     if (block) router_.Send(group, StageMessage{*std::move(block)}, urgency);
     ReleaseMessage message{lock.name, static_cast<LockRights>(dropped | DropUnusedOpenRight(lock))};
     if (const auto attachment = attachments_.find(lock.name); attachment != attachments_.end()) {
@@ -60,7 +60,7 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
     lock.releasing = 0;
     if (lock.revoking == 0) {
       lock.requested = 0;
-      lock.has_fallback = lock.is_polled = false;
+      lock.has_fallback = lock.is_polled = lock.is_revoked = false;
     }
     if (lock.activity) listener_.ResumeAfterRelease(lock, dropped);
   }
@@ -97,7 +97,7 @@ Task<> LockReleaser::ReleaseOpenAtDeadline(CachedLock& lock) {
     }
     CHECK((lock.pinned & kOpen) == 0);
     router_.Send(GetGroupId(lock.name), ReleaseMessage{lock.name, kOpen},
-                 lock.is_open_revoked ? Urgency::kImmediate : Urgency::kDeferred);
+                 lock.is_open_revoked ? Urgency::kImmediate : GetLowestUrgency());
     lock.held &= ~kOpen;
     lock.is_open_revoked = lock.is_open_unused = false;
   }

@@ -66,6 +66,9 @@ class LockReleaser {
   }
 
   TimePoint GetTime() const { return membership_.GetLoop().GetTime(); }
+  Urgency GetLowestUrgency() const {
+    return router_.ExpectsSharedCalls() ? Urgency::kPiggybacked : Urgency::kDeferred;
+  }
   Task<> RunReleases(CachedLock& lock);
   Task<> ReportDeferredRelease(BlockNumber name);
   LockRights DropUnusedOpenRight(CachedLock& lock);
