@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/controller/slow_node_detector.h"
+#include "cluster/link_state.h"
 #include "monitor/quota_warnings.h"
 #include "monitor/storage_warnings.h"
 
@@ -103,7 +104,7 @@ std::optional<HealthWarning> CheckMajorityMargin(const cluster::ClusterStatus& s
 std::optional<HealthWarning> DescribeSlowNodes(const cluster::ClusterStatus& status) {
   Names names;
   for (const cluster::NodeStatus& node : status.nodes) {
-    if (!node.record.slowness.IsSlow()) continue;
+    if (!node.record.slowness.IsSlow() || cluster::HasFailingLinks(node.record)) continue;
     names.push_back(fmt::format("{} [{}]", node.record.name,
                                 cluster::GetSlowCauseName(node.record.slowness.cause)));
   }
@@ -203,7 +204,15 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
   warn_about_nodes(
       "NODE_ON_PROBATION", "failed repeatedly",
       "read its log; it gets its replicas back when it has kept running, after 10 minutes at most",
-      [](const cluster::NodeStatus& node) { return !node.record.stability.IsTrusted(); });
+      [](const cluster::NodeStatus& node) {
+        return node.record.stability.standing == cluster::NodeStanding::kFailedRepeatedly;
+      });
+  warn_about_nodes(
+      "NODE_LINKS_FAILING", "cannot reach some other nodes directly",
+      "check its network; it gets its roles back when its links work in both directions",
+      [](const cluster::NodeStatus& node) {
+        return !IsDown(node) && cluster::IsImpaired(node.record);
+      });
   if (auto warning = DescribeSlowNodes(status)) warnings.push_back(*std::move(warning));
   warn_about_nodes(
       "CONTROLLER_DOWN", "controller down",

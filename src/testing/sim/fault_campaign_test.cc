@@ -82,6 +82,12 @@ TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesWhileNodesAreDemoted) {
   EXPECT_GT(demotion_count, 0);
 }
 
+TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesWhileSomeLinksFail) {
+  for (uint64_t seed = kFirstLinkFailureSeed; seed < kFirstLinkFailureSeed + 12; ++seed) {
+    ExpectNoViolation(seed);
+  }
+}
+
 TEST_F(FaultCampaignTest, FixedSeedsMakeProgressDuringSustainedFaults) {
   for (uint64_t seed = kFirstSustainedFaultSeed; seed < kFirstSustainedFaultSeed + 6; ++seed) {
     const SeedResult result = RunSeed(seed);

@@ -87,6 +87,13 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
   if (simulator_.GetSeed() >= kFirstSlowNodeSeed) {
     faults_.insert(faults_.end(), faults_.size(), &Self::SlowDownNode);
   }
+  if (simulator_.GetSeed() >= kFirstLinkFailureSeed) {
+    faults_.insert(faults_.end(), faults_.size(), &Self::FailSomeLinks);
+    const auto task_cost = random_.SelectValue<Duration>({0us, 3us, 30us});
+    for (size_t node = 0; node < farm_.GetNodeCount(); ++node) {
+      farm_.GetMachine(node).SetTaskCost(task_cost * (random_.GenerateBool(0.1) ? 5 : 1));
+    }
+  }
   if (farm_.GetDiskSize() <= kSmallDiskSize) {
     faults_.insert(faults_.end(), faults_.size(), &Self::FillDisks);
   }
@@ -133,6 +140,7 @@ void FaultInjector::RunFor(Duration duration) {
   while (!ends_.empty() && ends_.begin()->first <= end_time) {
     const auto end = ends_.extract(ends_.begin());
     simulator_.RunFor(end.key() - simulator_.GetTime());
+    CheckInstalledMaps();
     end.mapped()();
   }
   simulator_.RunFor(end_time - simulator_.GetTime());

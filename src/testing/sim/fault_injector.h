@@ -24,6 +24,8 @@ inline constexpr uint64_t kFirstDegradedSeed = 200'000'000;
 inline constexpr uint64_t kFirstSustainedFaultSeed = 300'000'000;
 // From this seed on, faults overlap again. Half of them make a node slow enough to be demoted.
 inline constexpr uint64_t kFirstSlowNodeSeed = 400'000'000;
+// From this seed on, half of the faults break some links of a node, and tasks can take CPU time.
+inline constexpr uint64_t kFirstLinkFailureSeed = 500'000'000;
 
 enum class SustainedFault : uint8_t { kBlockedLinks, kDiskBacklog, kOutageOfFullCluster };
 
@@ -40,7 +42,7 @@ class FaultInjector {
 
   // Returns when the last fault has ended and every node is running.
   void Run();
-  // Those of the checks during a sustained fault.
+  // Those of the checks while faults last.
   const std::vector<std::string>& GetViolations() const { return violations_; }
   bool HasDamagedPages() const { return has_damaged_pages_; }
 
@@ -49,6 +51,7 @@ class FaultInjector {
   // Runs the simulation, and ends the faults whose time has come.
   void RunFor(Duration duration);
   void RunUntilFaultsEnd();
+  void CheckInstalledMaps();
   // Returns the node that replays a log or resyncs, as soon as there is one.
   std::optional<size_t> WaitForRepair();
   Duration SelectDuration();
@@ -70,6 +73,8 @@ class FaultInjector {
   void IsolateNode(size_t node);
   void PartitionCluster(size_t node);
   void BlockLinks(size_t node);
+  void FailSomeLinks(size_t node);
+  void ChangeBlockedLinks(size_t node, Duration end_time);
   void HangDisk(size_t node);
   void FailDisk(size_t node);
   void SlowDownDisk(size_t node);

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "cluster/link_state.h"
+#include "cluster_testing/link_invariants.h"
 #include "runtime/combinators.h"
 #include "sim/path_client.h"
 
@@ -61,6 +63,8 @@ LinkFailureResult LinkFailureScenario::RunFault() {
     if (elapsed % options_.change_interval == 0s) ChangeBlockedLinks();
     farm_.GetSimulator().RunFor(kSampleInterval);
     const cluster::ClusterMap& map = farm_.GetLatestMap();
+    if (const auto violation = cluster::CheckRolesOfImpairedNodes(map))
+      AbortWithMessage(*violation);
     for (const auto& [id, node] : map.nodes) {
       const Incarnation previous = std::exchange(incarnations[id], node.incarnation);
       if (previous == 0 || previous == node.incarnation) continue;
@@ -69,6 +73,10 @@ LinkFailureResult LinkFailureScenario::RunFault() {
     result.max_unavailable_group_count = std::max<size_t>(
         result.max_unavailable_group_count,
         std::ranges::count(map.groups, nullptr, &cluster::GroupRecord::FindPrimaryReplica));
+  }
+  for (const auto& [id, node] : farm_.GetLatestMap().nodes) {
+    (IsFaulty(farm_.GetIndex(id)) ? result.faulty_demotion_count : result.healthy_demotion_count) +=
+        cluster::HasFailingLinks(node);
   }
   SummarizePublishes(start_time, result);
   result.cpu_share =

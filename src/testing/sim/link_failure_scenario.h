@@ -33,6 +33,8 @@ struct LinkFailureResult {
   size_t healthy_fence_count = 0;
   size_t faulty_fence_count = 0;
   size_t max_unavailable_group_count = 0;
+  size_t healthy_demotion_count = 0;  // At the end, for their links.
+  size_t faulty_demotion_count = 0;
 };
 
 // Three controllers without disks, and storage nodes that publish files by rename

@@ -13,6 +13,7 @@ void ExpectFaultIsMasked(const LinkFailureOptions& options) {
   EXPECT_EQ(result.healthy_error_count, 0);
   EXPECT_EQ(result.healthy_fence_count + result.faulty_fence_count, 0);
   EXPECT_EQ(result.max_unavailable_group_count, 0);
+  EXPECT_EQ(result.healthy_demotion_count, 0);
   EXPECT_EQ(scenario.CountDamagedFiles(), 0);
 }
 

@@ -8,6 +8,7 @@
 #include "cluster/edits/probation.h"
 #include "cluster/edits/restart_edits.h"
 #include "cluster/edits/unverified_groups.h"
+#include "cluster/link_state.h"
 #include "cluster/map/feature_level.h"
 #include "cluster/map/generation.h"
 #include "cluster/map/map_lineage.h"
@@ -246,6 +247,7 @@ TermUpdate ActiveController::PrepareUpdate() {
       Fence(incarnation, FenceCause::kLeaseExpiry);
     }
     is_draft_edited_ |= slow_nodes_.UpdateMarks(draft_, now);
+    is_draft_edited_ |= link_states_.UpdateMarks(draft_, now);
   }
   // The tick of a fence's epoch exceeds every version that the fenced incarnation has issued.
   const bool has_new_tick = std::exchange(needs_new_tick_, false) || now >= next_tick_time_;
@@ -318,6 +320,9 @@ std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) 
   }
   if (CopyWriteCounters(draft_, disk_reports_, kWriteCounterCountPerEpoch)) {
     delta = ComputeDelta(term_.GetMap(), draft_);
+  }
+  if (const auto change = availability_log_.DescribeChange(draft_)) {
+    Log(LogLevel::kInfo, "{}", *change);
   }
   ++draft_.epoch;
   return delta;
@@ -540,12 +545,28 @@ Result<Incarnation> ActiveController::AdmitNode(const JoinRequest& request) {
   const Incarnation incarnation = TRY(AddIncarnation(draft_, request, disk_reports_));
   Log(LogLevel::kInfo, "node {:?} joins as incarnation {} in epoch {}", request.identity.name,
       incarnation, draft_.epoch);
+  if (id) RecordReadmission(*id, request.has_reached_peers);
   MarkUnverifiedGroups(draft_, request.unverified_nodes, MakePlacementInputs().is_responsive);
   detector_.AddIncarnation(incarnation, draft_.incarnations.at(incarnation).node,
                            request.identity.is_controller, now);
   detector_.RecordContact(incarnation, now);
   reports_.RecordJoin(draft_, incarnation);
   return incarnation;
+}
+
+void ActiveController::RecordReadmission(NodeId node, bool has_reached_peers) {
+  if (detector_.ListUnreachedPeers(node).empty()) return;
+  NodeRecord& record = draft_.nodes.at(node);
+  std::string_view reason = "it reaches the peers of its eviction";
+  if (!has_reached_peers && ListLivePeersToProbe(node).empty()) {
+    reason = "the peers of its eviction are down";
+  } else if (!has_reached_peers) {
+    reason = "a merge needs its disk";
+    if (draft_.feature_level >= kRelayFeatureLevel) {
+      record.stability.standing = NodeStanding::kLinksUnverified;
+    }
+  }
+  Log(LogLevel::kInfo, "readmitting node {:?} in epoch {}: {}", record.name, draft_.epoch, reason);
 }
 
 Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeader header,
@@ -568,6 +589,7 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
   const TimePoint arrival_time = loop_.GetTime();
   slow_nodes_.RecordLatencies(draft_.incarnations.at(header.sender).node, request.latencies,
                               arrival_time);
+  link_states_.RecordHeartbeat(draft_.incarnations.at(header.sender).node, header.sender, request);
   if (request.renewal_count == 0) next_checkpoint_time_ = loop_.GetTime();
   detector_.RecordContact(header.sender, loop_.GetTime());
   const Duration lease_duration =

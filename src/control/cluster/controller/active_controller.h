@@ -4,12 +4,14 @@
 #include <set>
 #include <vector>
 
+#include "cluster/controller/availability_log.h"
 #include "cluster/controller/controller.h"
 #include "cluster/controller/controller_term.h"
 #include "cluster/controller/ephemeral_expiry.h"
 #include "cluster/controller/failure_detector.h"
 #include "cluster/controller/footprint_registry.h"
 #include "cluster/controller/leave_coordinator.h"
+#include "cluster/controller/link_state_tracker.h"
 #include "cluster/controller/map_verifier.h"
 #include "cluster/controller/node_reports.h"
 #include "cluster/controller/report_relay.h"
@@ -62,6 +64,7 @@ class ActiveController {
   // Returns false if the node cannot join yet. The request has waited here for `delay`.
   Result<bool> MayAdmit(const JoinRequest& request, Duration delay);
   Result<Incarnation> AdmitNode(const JoinRequest& request);
+  void RecordReadmission(NodeId node, bool has_reached_peers);
   Task<> FenceExitedProcesses();
   std::vector<Address> ListLivePeersToProbe(NodeId node) const;
   std::vector<Address> ListPeersToProbe(const JoinRequest& request) const;
@@ -95,6 +98,8 @@ class ActiveController {
   ControllerOptions options_;
   FailureDetector detector_;
   SlowNodeDetector slow_nodes_;
+  LinkStateTracker link_states_;
+  AvailabilityLog availability_log_;
   MapVerifier verifier_;
   NodeReports reports_;
   DiskReports disk_reports_;

@@ -4,10 +4,12 @@
 
 #include <ranges>
 #include <set>
-#include <tuple>
 
 #include "base/safety_rules.h"
 #include "cluster/controller/domain_cut.h"
+#include "cluster/controller/report_graph.h"
+#include "cluster/departure_gate.h"
+#include "cluster/link_state.h"
 
 namespace wutong::cluster {
 namespace {
@@ -68,9 +70,7 @@ Duration FailureDetector::RecordHeartbeat(Incarnation incarnation, const Heartbe
   }
   member.reports = std::move(reports);
   member.heartbeat_delay =
-      IsRuleEnabled("reports_allow_for_round_trips")
-          ? std::clamp<Duration>(request.latencies.heartbeat_delay, 0s, kLeaseDuration)
-          : 0s;
+      std::clamp<Duration>(request.latencies.heartbeat_delay, 0s, kLeaseDuration);
   if (request.accepted_connection_count >=
       member.accepted_connection_count + kMinConnectionBurstSize) {
     member.last_connection_burst_time = now;
@@ -179,21 +179,33 @@ bool FailureDetector::DetectDomainCut(const ClusterMap& map, const std::vector<R
 }
 
 void FailureDetector::EvictReportedNodes(const ClusterMap& map, TimePoint now) {
+  const auto is_ephemeral = [&](Incarnation id) {
+    return map.nodes.at(members_.at(id).node).is_ephemeral;
+  };
   std::vector<Report> reports = ListReports(now);
   // Unrelated pairs of nodes lose contact together if the network is congested. Evictions would add
-  // recovery traffic to it.
-  if (CountDisjointReports(reports) >= kMinMassFailureCount &&
-      !DetectDomainCut(map, reports, now)) {
+  // recovery traffic to it. Ephemeral nodes share a route, and have no data to recover.
+  std::vector<Report> permanent_reports = reports;
+  std::erase_if(permanent_reports, [&](const Report& report) {
+    return is_ephemeral(report.reporter) || is_ephemeral(report.peer);
+  });
+  if (CountDisjointReports(permanent_reports) >= kMinMassFailureCount &&
+      !DetectDomainCut(map, permanent_reports, now)) {
     congestion_end_ = now + kMassFailureDelay;
   }
   const bool is_congested = now < congestion_end_;
-  const Duration eviction_age = kEvictionReportAge + (is_congested ? kMassFailureDelay : 0s);
-  while (EvictMostReportedNode(map, reports, eviction_age, now)) reports = ListReports(now);
+  EvictSuspects(map, reports, kEvictionReportAge + (is_congested ? kMassFailureDelay : 0s), now);
 
   for (auto& [incarnation, member] : members_) member.oldest_report_start.reset();
   if (is_congested) return;
+  const auto is_settled = [this](Incarnation id) {
+    return members_.at(id).is_evicted || kept_nodes_.contains(id);
+  };
   for (const Report& report : reports) {
-    for (const Incarnation end : {report.reporter, report.peer}) {
+    if (is_settled(report.reporter) || is_settled(report.peer)) continue;
+    for (const auto& [end, other] :
+         {std::pair(report.reporter, report.peer), std::pair(report.peer, report.reporter)}) {
+      if (is_ephemeral(other) && !is_ephemeral(end)) continue;
       std::optional<TimePoint>& start = members_.at(end).oldest_report_start;
       start = std::min(start.value_or(now), report.start);
     }
@@ -207,43 +219,81 @@ size_t FailureDetector::CountEvictedCounterparts(NodeId node) const {
   });
 }
 
-bool FailureDetector::EvictMostReportedNode(const ClusterMap& map,
-                                            const std::vector<Report>& reports,
-                                            Duration eviction_age, TimePoint now) {
-  std::map<Incarnation, std::set<Incarnation>> neighbors;
-  std::set<Incarnation> suspects;
-  std::set<Incarnation> reported;
-  for (const auto& [reporter, peer, start, age] : reports) {
-    if (age < kMinReportAge) continue;
-    neighbors[reporter].insert(peer);
-    neighbors[peer].insert(reporter);
-    reported.insert(peer);
-    if (age >= eviction_age) suspects.insert({reporter, peer});
+size_t FailureDetector::CountDependentGroups(const ClusterMap& map, NodeId node,
+                                             TimePoint now) const {
+  // Without relays, the callers of a node that stays would wait for as long as its fault lasts.
+  if (map.feature_level < kRelayFeatureLevel || !map.HasDisk(node) ||
+      !IsRuleEnabled("eviction_keeps_replica")) {
+    return 0;
   }
-  if (suspects.empty()) return false;
-  const Incarnation evicted = std::ranges::max(suspects, {}, [&](Incarnation suspect) {
-    const bool is_cut_off =
-        now < cut_end_ && map.nodes.at(members_.at(suspect).node).failure_domain == cut_domain_;
-    return std::tuple(is_cut_off, neighbors[suspect].size(),
-                      CountEvictedCounterparts(members_.at(suspect).node),
-                      reported.contains(suspect), !members_.at(suspect).is_controller);
+  const Liveness liveness{
+      .is_responsive = [&](NodeId id) { return IsResponsive(map.nodes.at(id).incarnation, now); }};
+  return std::ranges::count_if(map.groups, [&](const GroupRecord& group) {
+    return std::ranges::any_of(group.write_set,
+                               [node](const Replica& replica) {
+                                 return replica.node == node && replica.is_complete;
+                               }) &&
+           !HasStayingReplica(map, group, {node}, liveness);
   });
+}
 
-  Member& member = members_.at(evicted);
+void FailureDetector::EvictSuspects(const ClusterMap& map, const std::vector<Report>& reports,
+                                    Duration eviction_age, TimePoint now) {
+  const std::set<Incarnation> previously_kept = std::exchange(kept_nodes_, {});
+  if (std::ranges::none_of(reports,
+                           [&](const Report& report) { return report.age >= eviction_age; })) {
+    return;
+  }
+  ReportGraph graph([&](Incarnation id) -> ReportGraph::NodeTraits {
+    const Member& member = members_.at(id);
+    const NodeRecord& node = map.nodes.at(member.node);
+    return {.is_cut_off = now < cut_end_ && node.failure_domain == cut_domain_,
+            .is_ephemeral = node.is_ephemeral,
+            .has_failing_links = HasFailingLinks(node),
+            .is_controller = member.is_controller,
+            .evicted_counterpart_count = CountEvictedCounterparts(member.node)};
+  });
+  for (const auto& [reporter, peer, start, age] : reports) {
+    if (age >= kMinReportAge) graph.AddReport(reporter, peer, /*is_due=*/age >= eviction_age);
+  }
+  while (const std::optional<Incarnation> suspect = graph.TakeSuspect()) {
+    Member& member = members_.at(*suspect);
+    const std::vector<Incarnation> neighbors = graph.ListNeighbors(*suspect);
+    std::vector<NodeId> peers;
+    std::vector<std::string_view> peer_names;
+    for (const Incarnation neighbor : neighbors | std::views::take(kMaxUnreachedPeerCount)) {
+      peers.push_back(members_.at(neighbor).node);
+      peer_names.push_back(map.nodes.at(peers.back()).name);
+    }
+    const std::string description = fmt::format(
+        "node {} ({:?}): it and {} nodes cannot reach each other, among them {}", member.node,
+        map.nodes.at(member.node).name, neighbors.size(), fmt::join(peer_names, ", "));
+    if (const size_t group_count = CountDependentGroups(map, member.node, now); group_count > 0) {
+      if (!previously_kept.contains(*suspect)) {
+        Log(LogLevel::kWarning, "keeping {}; it has the last complete replica of {} groups",
+            description, group_count);
+      }
+      kept_nodes_.insert(*suspect);
+      graph.KeepNode(*suspect);
+    } else {
+      Log(LogLevel::kWarning, "evicting {}", description);
+      EvictNode(member, std::move(peers), now);
+      graph.RemoveNode(*suspect);
+    }
+  }
+}
+
+void FailureDetector::EvictNode(Member& member, std::vector<NodeId> unreached_peers,
+                                TimePoint now) {
   member.is_evicted = true;
   Eviction& eviction = evictions_[member.node];
-  for (const Incarnation peer : neighbors[evicted] | std::views::take(kMaxUnreachedPeerCount)) {
-    eviction.unreached_peers.push_back(members_.at(peer).node);
-  }
-  Log(LogLevel::kWarning, "evicting node {}: it and the nodes {} cannot reach each other",
-      member.node, eviction.unreached_peers);
+  eviction.unreached_peers = std::move(unreached_peers);
   if (now > eviction.rejoin_time + 1min) eviction.count = 0;
   eviction.time = eviction.rejoin_time = now;
   if (eviction.count++ > 0) {
     eviction.rejoin_time +=
         kSecondRejoinDelay * (1 << std::min(eviction.count - 2, kMaxRejoinDelayDoublings));
   }
-  return true;
 }
 
 size_t FailureDetector::CountPermanentMembers(

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/protocol.h"
@@ -40,7 +41,7 @@ class FailureDetector {
   void StopRenewing(Incarnation incarnation) { members_.at(incarnation).is_evicted = true; }
   // Stops renewing the nodes that are common to the lasting reports of silent peers. The leases of
   // both ends of a report count from its start, so they run out while the controller waits.
-  // `map` gives the failure domains.
+  // From kRelayFeatureLevel on, a node with a group's last complete replica is not evicted.
   void EvictReportedNodes(const ClusterMap& map, TimePoint now);
   // Returns the incarnations to fence. Their leases have expired.
   std::vector<Incarnation> ListExpired(TimePoint now);
@@ -110,17 +111,20 @@ class FailureDetector {
   bool IsSteady(Incarnation incarnation, TimePoint now) const;
   std::vector<Report> ListReports(TimePoint now) const;
   static size_t CountDisjointReports(const std::vector<Report>& reports);
-  // The nodes that have not rejoined since they were evicted for their link to `node` only. A
-  // faulty node that calls one peer at a time would otherwise have each of them evicted in turn.
+  // The nodes that have not rejoined since they were evicted for their link to `node` only.
   size_t CountEvictedCounterparts(NodeId node) const;
-  // Returns whether a report had reached `eviction_age`.
-  bool EvictMostReportedNode(const ClusterMap& map, const std::vector<Report>& reports,
-                             Duration eviction_age, TimePoint now);
+  // Evicts one end of each report that has reached `eviction_age`, or adds it to `kept_nodes_`.
+  void EvictSuspects(const ClusterMap& map, const std::vector<Report>& reports,
+                     Duration eviction_age, TimePoint now);
+  // The groups of which no other responsive node has a complete replica.
+  size_t CountDependentGroups(const ClusterMap& map, NodeId node, TimePoint now) const;
+  void EvictNode(Member& member, std::vector<NodeId> unreached_peers, TimePoint now);
   // Returns whether one failure domain's uplink explains all lasting reports.
   bool DetectDomainCut(const ClusterMap& map, const std::vector<Report>& reports, TimePoint now);
 
   std::map<Incarnation, Member> members_;
   std::map<NodeId, Eviction> evictions_;
+  std::set<Incarnation> kept_nodes_;  // Whose eviction was refused in the last round.
   TimePoint congestion_end_;
   // Until `cut_end_`, this domain's end of a report is evicted. Evictions on both sides of a cut
   // would take both replicas of some groups.

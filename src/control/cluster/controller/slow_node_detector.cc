@@ -5,6 +5,7 @@
 
 #include "base/safety_rules.h"
 #include "cluster/edits/write_sets.h"
+#include "cluster/link_state.h"
 
 namespace wutong::cluster {
 namespace {
@@ -42,7 +43,20 @@ SlowCause FindCause(const NodeLatencies& latencies, Duration median_disk_latency
 
 std::string_view GetSlowCauseName(SlowCause cause) {
   if (cause == SlowCause::kCpu) return "cpu";
+  if (cause == SlowCause::kLinks) return "links";
   return cause == SlowCause::kNetwork ? "network" : "disk";
+}
+
+void DemoteNode(NodeSlowness& slowness, SlowCause cause, uint64_t tick) {
+  const bool is_repeated = tick < slowness.change_tick + kDemotionMemoryTickCount;
+  slowness = {cause, is_repeated ? slowness.demotion_count + 1 : 1, tick};
+}
+
+Duration GetPromotionDelay(const NodeSlowness& slowness) {
+  const uint32_t doubling_count = IsRuleEnabled("promotion_delay_doubles")
+                                      ? std::min(slowness.demotion_count - 1, kMaxDoublingCount)
+                                      : 0;
+  return kFirstPromotionDelay * (1 << doubling_count);
 }
 
 void SlowNodeDetector::RecordLatencies(NodeId node, const NodeLatencies& latencies, TimePoint now) {
@@ -108,7 +122,7 @@ bool SlowNodeDetector::DemoteNodes(ClusterMap& map, TimePoint now) {
   size_t demoted_count = 0;
   for (const NodeId node : storage_nodes) {
     slow_count += FindCause(reports_.at(node).latencies, *median) != SlowCause::kNone;
-    demoted_count += map.nodes.at(node).slowness.IsSlow();
+    demoted_count += map.nodes.at(node).slowness.IsSlow() && !HasFailingLinks(map.nodes.at(node));
   }
   if (kOverloadDivisor * std::max<size_t>(slow_count, 1) >= storage_nodes.size() &&
       IsRuleEnabled("overload_demotes_nobody")) {
@@ -132,8 +146,7 @@ bool SlowNodeDetector::DemoteNodes(ClusterMap& map, TimePoint now) {
         (storage_nodes.contains(id) && demoted_count++ >= max_count)) {
       continue;
     }
-    const bool is_repeated = map.tick < node.slowness.change_tick + kDemotionMemoryTickCount;
-    node.slowness = {cause, is_repeated ? node.slowness.demotion_count + 1 : 1, map.tick};
+    DemoteNode(node.slowness, cause, map.tick);
     has_demoted = true;
     Log(LogLevel::kWarning,
         "node {:?} is slow in epoch {}: cause={} loop_delay_ms={} network_delay_ms={} "
@@ -148,16 +161,13 @@ bool SlowNodeDetector::PromoteNodes(ClusterMap& map, TimePoint now) {
   bool has_promoted = false;
   for (auto& [id, node] : map.nodes) {
     NodeSlowness& slowness = node.slowness;
-    if (!slowness.IsSlow()) continue;
+    if (!slowness.IsSlow() || HasFailingLinks(node)) continue;
     if (node.incarnation != 0) {
       const auto report = reports_.find(id);
       const TimePoint fast_since = report == reports_.end()
                                        ? term_start_
                                        : std::max(term_start_, report->second.last_slow_time);
-      const uint32_t doubling_count = IsRuleEnabled("promotion_delay_doubles")
-                                          ? std::min(slowness.demotion_count - 1, kMaxDoublingCount)
-                                          : 0;
-      if (now < fast_since + kFirstPromotionDelay * (1 << doubling_count)) continue;
+      if (now < fast_since + GetPromotionDelay(slowness)) continue;
       Log(LogLevel::kInfo, "node {:?} is no longer slow in epoch {}", node.name, map.epoch);
     }
     slowness.cause = SlowCause::kNone;

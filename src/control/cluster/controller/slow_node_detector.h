@@ -8,8 +8,11 @@
 
 namespace wutong::cluster {
 
-// Returns "cpu", "network" or "disk".
+// Returns "cpu", "network", "disk" or "links".
 std::string_view GetSlowCauseName(SlowCause cause);
+void DemoteNode(NodeSlowness& slowness, SlowCause cause, uint64_t tick);
+// For how long a demoted node stays so at least. It doubles with each demotion.
+Duration GetPromotionDelay(const NodeSlowness& slowness);
 
 // Decides, from the latencies that the nodes report of themselves, which are marked slow in the
 // map. A mark changes no lease and no write set. It does no I/O.

@@ -79,6 +79,7 @@ ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
       search_interval_(kSearchInterval),
       peer_monitor_(loop, rpc, map_, admission.node),
       latency_monitor_(loop, rpc, map_, admission.node, *options_.disks),
+      link_monitor_(loop, rpc, map_, admission.node),
       counter_witness_(loop, options_, map_),
       next_map_saver_(loop, options_),
       internal_scope_(loop),
@@ -378,6 +379,7 @@ Task<> ClusterMember::SendHeartbeats() {
       request.ended_departure_epoch = record->second.departure_epoch;
     }
     request.latencies = latency_monitor_.SampleLatencies();
+    link_monitor_.FillHeartbeat(request);
     request.accepted_connection_count =
         loop_.GetMetrics().GetValue(rpc::kAcceptedConnectionsMetric);
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.

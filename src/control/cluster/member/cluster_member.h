@@ -12,6 +12,7 @@
 #include "cluster/member/footprint_tracker.h"
 #include "cluster/member/join.h"
 #include "cluster/member/latency_monitor.h"
+#include "cluster/member/link_monitor.h"
 #include "cluster/member/next_map_saver.h"
 #include "cluster/member/peer_monitor.h"
 #include "cluster/protocol.h"
@@ -144,6 +145,7 @@ class ClusterMember final : public Membership {
 
   PeerMonitor peer_monitor_;
   LatencyMonitor latency_monitor_;
+  LinkMonitor link_monitor_;
   CounterWitness counter_witness_;
   NextMapSaver next_map_saver_;
   uint64_t saved_tick_ = 0;

@@ -3,10 +3,14 @@
 #include <fmt/ranges.h>
 
 #include "base/release.h"
+#include "base/safety_rules.h"
+#include "cluster/edits/map_edits.h"
+#include "cluster/link_state.h"
 #include "cluster/map/compression.h"
 #include "cluster/map/feature_level.h"
 #include "cluster/map/map_lineage.h"
 #include "cluster/member/cluster_member.h"
+#include "cluster/member/link_monitor.h"
 #include "cluster/member/local_disks.h"
 #include "cluster/member/relay_selector.h"
 #include "runtime/combinators.h"
@@ -34,15 +38,24 @@ Result<> CheckOptions(const JoinOptions& options) {
   return {};
 }
 
-Task<> ProbeUntilAnswered(rpc::RpcEndpoint& rpc, Address peer) {
-  while (!co_await ProbePath(rpc, peer)) co_await Sleep(kHeartbeatInterval);
+Task<> ProbeUntilAnswered(rpc::RpcEndpoint& rpc, std::optional<NodeId> own_node, Address peer) {
+  while (!co_await (own_node ? ProbeBothDirections(rpc, *own_node, peer) : ProbePath(rpc, peer))) {
+    co_await Sleep(kHeartbeatInterval);
+  }
 }
 
-// Returns whether all `peers` answer within a few seconds.
-Task<bool> ProbePeers(rpc::RpcEndpoint& rpc, const std::vector<Address>& peers) {
+// Returns whether all `peers` answer within a few seconds, and can call this node back.
+Task<bool> ProbePeers(rpc::RpcEndpoint& rpc, const ClusterMap& map, const std::string& name,
+                      const std::vector<Address>& peers) {
+  // Peers call only the address that the map has.
+  std::optional<NodeId> own_node = FindNodeByName(map, name);
+  if (map.feature_level < kRelayFeatureLevel || !IsRuleEnabled("rejoin_probes_both_directions") ||
+      (own_node && map.nodes.at(*own_node).address != rpc.GetAddress())) {
+    own_node.reset();
+  }
   std::vector<Task<>> probes;
   probes.reserve(peers.size());
-  for (const Address& peer : peers) probes.push_back(ProbeUntilAnswered(rpc, peer));
+  for (const Address& peer : peers) probes.push_back(ProbeUntilAnswered(rpc, own_node, peer));
   if (co_await RunWithTimeout(WhenAll(std::move(probes)), kProbeRoundTime)) co_return true;
   Log(LogLevel::kWarning, "cannot rejoin: one of the nodes at {} is still unreachable",
       fmt::join(peers, ", "));
@@ -129,7 +142,7 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
     admission = CO_TRY(co_await link->Call({}, request));
   } while (admission.needs_repetition);
   if (!admission.peers_to_probe.empty()) {
-    has_reached_peers = co_await ProbePeers(rpc, admission.peers_to_probe);
+    has_reached_peers = co_await ProbePeers(rpc, map, options.name, admission.peers_to_probe);
   }
   if (admission.incarnation == 0) co_return nullptr;
   // The controller has rejected that history, which would outrank the maps that are saved next.

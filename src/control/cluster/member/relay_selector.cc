@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/safety_rules.h"
+#include "cluster/link_state.h"
 #include "rpc/relay_directory.h"
 
 namespace wutong::cluster {

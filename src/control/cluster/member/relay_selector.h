@@ -4,9 +4,6 @@
 
 namespace wutong::cluster {
 
-// Earlier releases can neither relay nor answer a search.
-inline constexpr uint32_t kRelayFeatureLevel = 4;
-
 // Gives `rpc` the relays of the map of `membership`. It keeps the last ones when the scope of that
 // incarnation closes, so that the process can join again over broken links.
 void ProvideRelays(rpc::RpcEndpoint& rpc, Membership& membership);

@@ -48,10 +48,12 @@ int main(int argument_count, char** arguments) {
   const sim::LinkFailureResult result = scenario.RunFault();
   fmt::print(
       "max_seconds={:.2f} p99_seconds={:.2f} rate_percent={:.0f} cpu_percent={:.0f} errors={} "
-      "healthy_fences={} faulty_fences={} unavailable_groups={}",
+      "healthy_fences={} faulty_fences={} unavailable_groups={} healthy_demotions={} "
+      "faulty_demotions={}",
       result.max_latency / 1.0s, result.p99_latency / 1.0s, result.rate_ratio * 100,
       result.cpu_share * 100, result.healthy_error_count, result.healthy_fence_count,
-      result.faulty_fence_count, result.max_unavailable_group_count);
+      result.faulty_fence_count, result.max_unavailable_group_count, result.healthy_demotion_count,
+      result.faulty_demotion_count);
   for (const auto& [name, first_value] : metrics) {
     fmt::print(" {}={}", name, scenario.GetFarm().SumMetric(name) - first_value);
   }
