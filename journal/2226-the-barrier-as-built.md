@@ -4,8 +4,10 @@
 
 | On real processes, with an ephemeral node terminated every 2 s | 0.3.0 | Now, one run |
 | --- | --- | --- |
-| A write during the start of a snapshot | 31.6 s | 2.9 s |
+| A write during the start of a snapshot | 31.6 s | 2.8 s |
 | `snapshot create`, `du`, `fsck`, `node restart` | The first waited for the last termination, and the others failed. | All exit with 0. |
+
+Beside an idle node with a round trip of 1.1 s, a restart takes 2.4 s; 3 of 4 were refused.
 
 **Where it differs from the design.**
 
