@@ -1,6 +1,7 @@
 #include "fs/space/allocator.h"
 
 #include "base/safety_rules.h"
+#include "cluster/member/footprint_tracker.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -80,6 +81,9 @@ Task<Result<>> Allocator::PrepareInodeRuns(size_t run_count) {
                                                             Region::kInodes, kInodeRunLength));
     if (run.range.count == 0) continue;
     inode_runs_.push_back(run);
+    // One declaration covers the rest of the pool, and none of the numbers of its next owner.
+    const BlockRange rest = pools_.at({GetGroupId(run.range.first), Region::kInodes}).numbers.range;
+    membership_.GetFootprint().AddRange({run.range.first, run.range.count + rest.count});
     for (InodeNumber inode = run.range.first; inode < run.range.GetEnd(); ++inode) {
       membership_.GetScope().Spawn(PrefetchLock(inode));
     }
