@@ -1,6 +1,7 @@
 #include "lock/group_master.h"
 
 #include "cluster/member/footprint_tracker.h"
+#include "cluster/member/footprint_witness.h"
 #include "lock/stored_locks.h"
 
 namespace wutong::lock {
@@ -10,6 +11,7 @@ namespace {
 constexpr size_t kMinLargePageSize = 8 * kKiB;
 // Most logs are replayed by then.
 constexpr Duration kFootprintDelay = 250ms;
+constexpr Duration kMaxFootprintRetryDelay = 1min;
 
 }  // namespace
 
@@ -132,7 +134,8 @@ Task<> GroupMaster::LoadFencedLocks(Self /*self*/, std::vector<Incarnation> inca
     pending_reports_[fenced].locks = *locks;
     CompleteReport(fenced);
   }
-  if (mastership_->membership.GetFootprint().IsStarted()) {
+  if (const cluster::FootprintTracker& tracker = mastership_->membership.GetFootprint();
+      tracker.IsStarted() || tracker.ShouldStart(mastership_->membership.GetMap())) {
     co_await LoadFencedFootprints(std::move(incarnations));
   }
 }
@@ -142,22 +145,29 @@ Task<> GroupMaster::LoadFencedFootprints(std::vector<Incarnation> incarnations) 
   const auto is_awaited = [this](Incarnation fenced) {
     return !mastership_->has_ended && !has_table_ && unreported_.contains(fenced);
   };
-  co_await Sleep(kFootprintDelay);
-  if (std::ranges::none_of(incarnations, is_awaited)) co_return;
   cluster::Membership& membership = mastership_->membership;
-  const auto footprints =
-      co_await membership.GetFootprint().ListFencedFootprints(mastership_->group);
-  if (!footprints) co_return;
-  for (const auto& [fenced, join_id, footprint] : *footprints) {
-    if (!std::ranges::binary_search(incarnations, fenced) || !is_awaited(fenced) ||
-        membership.GetMap().incarnations.at(fenced).join_id != join_id) {
-      continue;
+  // This node may have just joined, and the controller or the witnesses may not answer at first.
+  for (Duration delay = kFootprintDelay;; delay = std::min(2 * delay, kMaxFootprintRetryDelay)) {
+    co_await Sleep(delay);
+    if (std::ranges::none_of(incarnations, is_awaited)) co_return;
+    if (!membership.GetFootprint().IsStarted()) continue;
+    const auto footprints =
+        co_await membership.GetFootprint().ListFencedFootprints(mastership_->group);
+    if (!footprints) continue;
+    for (const cluster::FencedFootprint& entry : *footprints) {
+      const Incarnation fenced = entry.incarnation;
+      if (!std::ranges::binary_search(incarnations, fenced) || !is_awaited(fenced) ||
+          membership.GetMap().incarnations.at(fenced).join_id != entry.join_id ||
+          !co_await cluster::ConfirmFootprint(membership, entry) || !is_awaited(fenced)) {
+        continue;
+      }
+      const auto& [ranges, intent_locks] = entry.footprint;
+      if (IsRuleEnabled("footprint_blocks_ranges")) table_->BlockRanges(fenced, ranges);
+      std::vector<HeldLock>& locks = pending_reports_[fenced].locks;
+      for (const BlockNumber name : intent_locks) locks.push_back({name, kModeIX});
+      ++membership.GetLoop().GetMetrics().GetValue("lock_loaded_footprints_total");
+      CompleteReport(fenced);
     }
-    if (IsRuleEnabled("footprint_blocks_ranges")) table_->BlockRanges(fenced, footprint.ranges);
-    std::vector<HeldLock>& locks = pending_reports_[fenced].locks;
-    for (const BlockNumber name : footprint.intent_locks) locks.push_back({name, kModeIX});
-    ++membership.GetLoop().GetMetrics().GetValue("lock_loaded_footprints_total");
-    CompleteReport(fenced);
   }
 }
 

@@ -33,6 +33,7 @@ constexpr MetricDescription kCatalog[] = {
     {"event_loop_max_turn_microseconds", "Most CPU time between two polls for input so far."},
     {"event_loop_sleeps_total", "Times that the event loop blocked to wait for events."},
     {"footprint_declarations_total", "Calls that told the controller what the log may change."},
+    {"footprint_invalidations_total", "Footprints given up because the controller was slow."},
     {"footprint_waits_total", "Log records that waited for such a call."},
     {"fs_directories_settled_total", "Idle shared directories whose times this node stored."},
     {"fs_buffered_bytes", "Memory of written data that is not durable yet."},

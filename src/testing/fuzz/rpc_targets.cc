@@ -84,8 +84,8 @@ constexpr auto kRequestTypes = ListRequestTypes<
     fsck::ScanRangesRequest, fsck::CompareReplicasRequest, fs::PendingWorkRequest,
     usage::ScanUsageRequest, monitor::ActivityReportRequest, monitor::ClusterActivityRequest,
     fsck::DiscardLostRangesRequest, fs::QueryTimeRequest, fs::SettleTimeRequest,
-    fs::EndEstimatesRequest, cluster::DeclareFootprintRequest,
-    cluster::ListFencedFootprintsRequest>();
+    fs::EndEstimatesRequest, cluster::DeclareFootprintRequest, cluster::ListFencedFootprintsRequest,
+    cluster::InvalidateFootprintRequest, cluster::CheckFootprintRequest>();
 
 rpc::HelloFrame GenerateHello(FuzzInput& input) {
   const Buffer message = input.ReadIndex(2) == 0

@@ -1,8 +1,10 @@
 // A node loses power together with the other replica of its log, which is also a lock master.
 #include <gtest/gtest.h>
 
+#include "cluster/footprint.h"
 #include "fs/layout.h"
 #include "sim/fault_test_fixture.h"
+#include "sim/scoped_old_feature_level.h"
 
 namespace wutong::sim {
 namespace {
@@ -37,6 +39,11 @@ class UnavailableLog {
   FaultTestFarm& GetFarm() { return farm_; }
   size_t GetPeer() const { return peer_; }  // Not the active controller.
   size_t GetVictim() const { return victim_; }
+  size_t FindBystander() const {
+    size_t index = 3;
+    while (IsLost(index)) ++index;
+    return index;
+  }
 
   // Returns a path in a new shared directory, whose groups all stay available. Either its bucket
   // or the directory's inode loses its master.
@@ -69,6 +76,24 @@ class UnavailableLog {
     farm_.KillNode(victim_, /*is_power_loss=*/true);
     farm_.KillNode(partner_, /*is_power_loss=*/true);
     farm_.RunFor(5s);
+  }
+
+  // The victim runs on until after its fence.
+  void FenceVictim() {
+    farm_.SetIsolated(victim_, true);
+    farm_.KillNode(partner_, /*is_power_loss=*/true);
+    farm_.RunFor(5s);
+    farm_.KillNode(victim_, /*is_power_loss=*/true);
+    farm_.SetIsolated(victim_, false);
+  }
+
+  // Only the controllers keep their memory. All but the victim and its partner start again.
+  void CrashAllStorageNodes() {
+    for (size_t index = 3; index < farm_.GetNodeCount(); ++index) farm_.KillNode(index);
+    for (size_t index = 3; index < farm_.GetNodeCount(); ++index) {
+      if (!IsLost(index)) farm_.StartNode(index);
+    }
+    farm_.RunFor(20s);
   }
 
   void RestorePower() {
@@ -122,6 +147,18 @@ TEST(FootprintTest, UnavailableLogBlocksNoOtherDirectory) {
 
 TEST(FootprintTest, NewControllerLearnsFootprints) {
   EXPECT_TRUE(CanPublishInOtherDirectory(/*min_disk_count=*/0, /*changes_term=*/true));
+}
+
+// The node that returns becomes a master before its own tracker has started.
+TEST(FootprintTest, ReturningNodeUsesFootprint) {
+  UnavailableLog scenario;
+  FaultTestFarm& farm = scenario.GetFarm();
+  const size_t index = scenario.FindBystander();
+  scenario.CutPower();
+  farm.KillNode(index);
+  farm.StartNode(index);
+  farm.RunFor(20s);
+  EXPECT_GT(farm.GetMetric(index, "lock_loaded_footprints_total"), 0);
 }
 
 TEST(FootprintTest, UnusedEntryExpires) {
@@ -185,6 +222,102 @@ TEST(FootprintTest, PeerWaitsForLoggedEntry) {
 TEST(FootprintTest, RecordWaitsForDeclaration) {
   ExpectRuleIsNeeded("footprint_before_record",
                      [] { return ReadsAcknowledgedFiles(/*reaches_controller=*/false); });
+}
+
+// The victim starts a write into a directory that is new to it, and cannot reach the controller.
+class WriteWithoutController {
+ public:
+  explicit WriteWithoutController(uint64_t seed = 1)
+      : scenario_(/*min_disk_count=*/0, /*changes_term=*/false, seed) {
+    farm_.Call(victim_, &PathClient::WriteFile, "/first", "");
+    path_ = scenario_.CreateDirectoryForFile(/*loses_bucket_master=*/true);
+    std::ignore = farm_.TryCall(victim_, &PathClient::GetAttributes, path_);
+    SetControllerBlocked(true);
+    write_ = farm_.StartCall(victim_, &PathClient::WriteFile, path_, "frame");
+  }
+
+  bool ReturnsWithin(Duration timeout) {
+    return farm_.GetSimulator().RunUntil([this] { return write_->has_value(); }, timeout);
+  }
+
+  // With `is_fence`, the victim is only cut off, and its log's other replica loses power.
+  bool KeepsAcknowledgedFile(bool is_fence = false) {
+    if (is_fence) scenario_.FenceVictim();
+    const bool is_acknowledged = write_->has_value();
+    if (!is_fence) scenario_.CutPower();
+    return ReadsFile() || !is_acknowledged;
+  }
+
+  bool ReadsFile() {
+    SetControllerBlocked(false);
+    const auto read = farm_.StartCall(UnavailableLog::kReader, &PathClient::ReadFile, path_);
+    if (!scenario_.ReturnsSoon(read)) scenario_.RestorePower();
+    return farm_.WaitForCall(read) == "frame";
+  }
+
+  void SetControllerBlocked(bool is_blocked) {
+    farm_.GetSimulator().GetNetwork().SetBlocked(farm_.GetMachine(victim_).GetNetwork(),
+                                                 farm_.GetMachine(controller_).GetNetwork(),
+                                                 is_blocked);
+  }
+  UnavailableLog& GetScenario() { return scenario_; }
+
+ private:
+  UnavailableLog scenario_;
+  FaultTestFarm& farm_ = scenario_.GetFarm();
+  const size_t victim_ = scenario_.GetVictim();
+  const size_t controller_ = farm_.FindActiveController().value();
+  std::string path_;
+  PendingCall<void> write_;
+};
+
+TEST(FootprintTest, WitnessesReplaceSilentController) {
+  ExpectRuleIsNeeded("footprint_needs_witness", [] {
+    bool keeps_files = true;
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      WriteWithoutController write(seed);
+      EXPECT_TRUE(write.ReturnsWithin(200ms));
+      keeps_files &= write.KeepsAcknowledgedFile();
+    }
+    return keeps_files;
+  });
+}
+
+TEST(FootprintTest, InvalidationSurvivesCrashOrFenceAtEachStep) {
+  std::set<bool> outcomes;
+  for (Duration delay = 100ms; delay < 104ms; delay += 250us) {
+    for (const bool is_fence : {false, true}) {
+      WriteWithoutController write;
+      outcomes.insert(write.ReturnsWithin(delay));
+      EXPECT_TRUE(write.KeepsAcknowledgedFile(is_fence)) << "delay_us=" << delay / 1us;
+    }
+  }
+  EXPECT_EQ(outcomes.size(), 2U);
+}
+
+TEST(FootprintTest, RestartedWitnessesConfirmNothing) {
+  WriteWithoutController write;
+  ASSERT_TRUE(write.ReturnsWithin(200ms));
+  write.GetScenario().CrashAllStorageNodes();
+  EXPECT_TRUE(write.ReadsFile());
+}
+
+TEST(FootprintTest, FootprintReturnsAfterInvalidation) {
+  WriteWithoutController write;
+  ASSERT_TRUE(write.ReturnsWithin(200ms));
+  write.SetControllerBlocked(false);
+  UnavailableLog& scenario = write.GetScenario();
+  FaultTestFarm& farm = scenario.GetFarm();
+  const std::string path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
+  farm.RunFor(35s);
+  scenario.CutPower();
+  EXPECT_TRUE(
+      scenario.ReturnsSoon(farm.StartCall(scenario.GetPeer(), &PathClient::WriteFile, path, "")));
+}
+
+TEST(FootprintTest, OldFeatureLevelWaitsForController) {
+  const ScopedOldFeatureLevel level(cluster::kFootprintWitnessFeatureLevel - 1);
+  EXPECT_FALSE(WriteWithoutController().ReturnsWithin(500ms));
 }
 
 TEST(FootprintTest, ListingWaitsForLoggedEntry) {

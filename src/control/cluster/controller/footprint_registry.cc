@@ -3,9 +3,10 @@
 namespace wutong::cluster {
 
 void FootprintRegistry::ApplyDeclaration(Incarnation sender, DeclareFootprintRequest request) {
-  auto& [sequence, footprint] = declarations_[sender];
+  auto& [sequence, footprint, witnesses] = declarations_[sender];
   if (request.sequence <= sequence) return;
   sequence = request.sequence;
+  witnesses = std::move(request.witnesses);
   if (!request.is_addition || !request.footprint) {
     footprint = std::move(request.footprint);
   } else if (footprint) {
@@ -27,7 +28,8 @@ std::vector<FencedFootprint> FootprintRegistry::ListFencedFootprints(const Clust
                          [group](BlockRange range) { return GetGroupId(range.first) == group; });
     std::ranges::copy_if(declaration.footprint->intent_locks, std::back_inserter(part.intent_locks),
                          [group](BlockNumber name) { return GetGroupId(name) == group; });
-    footprints.push_back({incarnation, map.incarnations.at(incarnation).join_id, std::move(part)});
+    footprints.push_back({incarnation, map.incarnations.at(incarnation).join_id, std::move(part),
+                          declaration.sequence, declaration.witnesses});
   }
   return footprints;
 }

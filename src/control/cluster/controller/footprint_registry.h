@@ -20,6 +20,7 @@ class FootprintRegistry {
   struct Declaration {
     uint64_t sequence = 0;
     std::optional<Footprint> footprint;
+    std::vector<Incarnation> witnesses;
   };
 
   std::map<Incarnation, Declaration> declarations_;

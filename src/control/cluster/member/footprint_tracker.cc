@@ -1,5 +1,7 @@
 #include "cluster/member/footprint_tracker.h"
 
+#include "cluster/member/footprint_witness.h"
+
 namespace wutong::cluster {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr int kLifetimeIntervalCount = 30;
 // Not every new term shows in the map.
 constexpr int kRefreshIntervalCount = 3;
 constexpr Duration kRetryDelay = 200ms;
+// After this wait for a declaration, the node gives up its footprint.
+constexpr Duration kDeclarationTimeout = 100ms;
 // A number this close after an entry starts a run, as of new inodes, which is declared ahead.
 constexpr uint64_t kMaxRunGap = 16;
 constexpr uint64_t kRunLength = 2048;
@@ -22,7 +26,9 @@ constexpr uint64_t kRunLength = 2048;
 void FootprintTracker::Start(Membership& membership, Controller controller) {
   membership_ = &membership;
   controller_ = std::move(controller);
+  ServeFootprintWitness(membership);
   membership.GetScope().Spawn(SendDeclarations());
+  membership.GetScope().Spawn(BypassSlowController());
   membership.GetScope().Spawn(ExpireEntries());
 }
 
@@ -110,10 +116,12 @@ void FootprintTracker::RequestRefresh() {
 }
 
 DeclareFootprintRequest FootprintTracker::TakeRequest() {
+  witnesses_ = ReplaceFencedWitnesses(*membership_, std::move(witnesses_));
   DeclareFootprintRequest request{.term_id = term_id_,
                                   .sequence = ++sequence_,
                                   .is_addition = !std::exchange(needs_refresh_, false),
-                                  .footprint = std::exchange(additions_, {})};
+                                  .footprint = std::exchange(additions_, {}),
+                                  .witnesses = witnesses_};
   if (!IsBounded()) {
     request.footprint.reset();
   } else if (!request.is_addition) {
@@ -136,8 +144,8 @@ Task<> FootprintTracker::SendDeclarations() {
     ++request_count;
     const Result<uint64_t> term_id = co_await controller_.declare(TakeRequest());
     if (term_id == term_id_) {
-      declared_revision_ = revision;
-      declared_.NotifyAll();
+      has_declared_witnesses_ = !witnesses_.empty();
+      RecordDeclaredRevision(revision);
       continue;
     }
     needs_refresh_ = true;
@@ -147,6 +155,33 @@ Task<> FootprintTracker::SendDeclarations() {
       co_await Sleep(kRetryDelay);
     }
   }
+}
+
+// As after an overflow, later entries need no declaration, and each later request is unbounded or
+// has them all.
+Task<> FootprintTracker::BypassSlowController() {
+  EventLoop& loop = membership_->GetLoop();
+  while (true) {
+    while (IsDeclared(revision_)) co_await changed_.Wait();
+    const uint64_t awaited_revision = revision_;
+    const TimePoint deadline = loop.ComputeDeadline(kDeclarationTimeout);
+    while (!IsDeclared(awaited_revision) && loop.GetTime() < deadline) {
+      co_await declared_.WaitUntil(deadline);
+    }
+    if (IsDeclared(awaited_revision) || !has_declared_witnesses_) continue;
+    untracked_generation_ = generation_;
+    RequestRefresh();
+    const uint64_t revision = revision_;
+    if (co_await InvalidateFootprint(*membership_, witnesses_, sequence_ + 1)) {
+      ++loop.GetMetrics().GetValue("footprint_invalidations_total");
+      RecordDeclaredRevision(revision);
+    }
+  }
+}
+
+void FootprintTracker::RecordDeclaredRevision(uint64_t revision) {
+  declared_revision_ = std::max(declared_revision_, revision);
+  declared_.NotifyAll();
 }
 
 Task<> FootprintTracker::ExpireEntries() {

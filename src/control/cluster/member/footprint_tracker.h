@@ -38,7 +38,8 @@ class FootprintTracker {
   void AddRangesTogether(const std::vector<BlockNumber>& firsts, uint64_t count,
                          BlockNumber used_number);
 
-  // The entries so far are with the controller once IsDeclared is true for this value.
+  // No master can use a footprint that lacks the entries so far once IsDeclared is true for this
+  // value.
   uint64_t GetRevision() const { return revision_; }
   bool IsDeclared(uint64_t revision) const { return revision <= declared_revision_; }
   Task<> WaitUntilDeclared(uint64_t revision);
@@ -65,6 +66,8 @@ class FootprintTracker {
   void BeginRevision();
   DeclareFootprintRequest TakeRequest();
   Task<> SendDeclarations();
+  Task<> BypassSlowController();
+  void RecordDeclaredRevision(uint64_t revision);
   Task<> ExpireEntries();
   void RemoveEntriesUpTo(uint64_t generation);
 
@@ -85,6 +88,8 @@ class FootprintTracker {
   uint64_t interval_sequence_ = 0;  // At the start of the current interval.
   Footprint additions_;             // Since the last request.
   bool needs_refresh_ = true;
+  std::vector<Incarnation> witnesses_;
+  bool has_declared_witnesses_ = false;  // No controller can have a declaration without any.
   uint64_t revision_ = 0;
   uint64_t declared_revision_ = 0;
   Condition changed_;
