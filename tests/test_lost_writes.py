@@ -5,11 +5,12 @@ import errno
 import json
 import os
 import shutil
+import signal
 import sqlite3
 
 import pytest
 
-from local_cluster import run_wutong, wait_for_watchdog_start, wait_until
+from local_cluster import list_descendants, run_wutong, wait_for_watchdog_start, wait_until
 from posix_support import get_errno
 from remote_interpreter import RemoteInterpreter
 
@@ -25,6 +26,15 @@ def cluster(create_cluster):
 def crash_and_start(cluster):
     cluster.kill_nodes(2)
     cluster.start_node(2)
+
+
+def cut_power(cluster):
+    """Kills node 2 together with its watchdog."""
+    pid = cluster.get_pid(2)
+    cluster.pause_node(2)
+    for victim in (*list_descendants(pid), pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(victim, signal.SIGKILL)
 
 
 def sync_file(path, flags=os.O_RDONLY):
@@ -122,6 +132,15 @@ def test_sqlite_on_peer_recovers_without_error(cluster, journal_mode):
         assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
+def test_sqlite_lock_exempts_only_its_own_process(cluster):
+    peer = cluster.mounts[0]
+    lose_write(cluster, "jobs.db")
+    with RemoteInterpreter(peer / "jobs.db") as holder:
+        assert holder.evaluate_expression(
+            "fcntl.lockf(file, fcntl.LOCK_SH, 510, 2**30 + 2) or os.fsync(file)") == "None"
+        assert sync_file(peer / "jobs.db") == errno.EIO
+
+
 def test_job_that_outlives_crash_cannot_publish_directory_of_partial_file(cluster):
     peer, _, mount = cluster.mounts
     for name in ("staging/layer", "other"):
@@ -130,7 +149,8 @@ def test_job_that_outlives_crash_cannot_publish_directory_of_partial_file(cluste
     for restart_node in (lambda: None, lambda: cluster.restart_node(2),
                          lambda: crash_and_start(cluster)):
         restart_node()
-        assert get_errno(os.rename, mount / "staging", mount / "shot") == errno.EIO
+        for directory in (mount, peer):
+            assert get_errno(os.rename, directory / "staging", directory / "shot") == errno.EIO
     (mount / "other").rename(mount / "moved")
     (peer / "staging/layer/partial").write_bytes(b"rerun")
     (mount / "staging").rename(mount / "shot")
@@ -152,20 +172,84 @@ def test_refused_write_outlasts_second_crash_before_node_has_joined(cluster):
     check_no_new_name(mount / "partial")
 
 
-@pytest.mark.xfail(strict=True, reason="only the watchdog has seen the dirty pages")
-def test_peer_knows_of_stores_that_node_drops_without_returning(cluster):
+@pytest.mark.parametrize("fault", [
+    "crash", "stop",
+    pytest.param("power", marks=pytest.mark.xfail(
+        strict=True, reason="only the kernel that has lost power knew of the dirty pages"))])
+def test_peer_knows_of_stores_that_node_drops_without_returning(cluster, fault):
     peer, _, mount = cluster.mounts
     while True:
         (peer / "mapped").write_bytes(b"old")
         with RemoteInterpreter(mount / "mapped") as mapper:
             assert mapper.evaluate_expression(MAP_FILE) == "3"
             assert mapper.evaluate_expression("mapping.write(b'new')") == "3"
-            cluster.kill_nodes(2)
-            cluster.stop_node(2)
+            cut_power(cluster) if fault == "power" else cluster.kill_nodes(2)
+            if fault == "stop":
+                cluster.stop_node(2)
+            # This needs the lock that the node had, so it follows the fence.
+            os.chmod(peer / "mapped", 0o600)
         if (peer / "mapped").read_bytes() == b"old":
             break
         cluster.start_node(2)
     check_no_new_name(peer / "mapped")
+    assert sync_file(cluster.mounts[1] / "mapped") == errno.EIO
+    wait_until(lambda: list_lost_paths(peer) == {"/mapped"})
+    assert "node2" in run_wutong("interrupted", peer).stdout
+
+
+def test_peer_learns_of_write_that_fails_while_node_is_down(cluster):
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "partial", "wb") as writer:
+        assert writer.evaluate_expression("file.write(b'head') and os.fsync(file)") == "None"
+        cluster.kill_nodes(2)
+        wait_until(lambda: list_paths(peer) == {"/partial"})
+        assert writer.evaluate_expression("file.write(b'tail')") == "ENOTCONN"
+        cluster.stop_node(2)
+    wait_until(lambda: list_lost_paths(peer) == {"/partial"})
+    check_no_new_name(peer / "partial")
+
+
+@pytest.mark.xfail(strict=True, reason="no process sees a write to a mount that has ended")
+def test_peer_learns_of_write_that_fails_after_mount_has_ended(cluster):
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "partial", "wb") as writer:
+        assert writer.evaluate_expression("file.write(b'head') and os.fsync(file)") == "None"
+        cluster.kill_nodes(2)
+        cluster.stop_node(2)
+        assert writer.evaluate_expression("file.write(b'tail')") == "ENOTCONN"
+    check_no_new_name(peer / "partial")
+
+
+FAULTS_OF_UNUSED_MARKS = [
+    pytest.param(crash_and_start, id="crash"),
+    pytest.param(cut_power, id="power", marks=pytest.mark.xfail(
+        strict=True, reason="the log does not show whether a write has followed the mark"))]
+
+
+@pytest.mark.parametrize("fail_node", FAULTS_OF_UNUSED_MARKS)
+def test_new_file_without_write_has_no_loss(cluster, fail_node):
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "empty", "xb"):
+        fail_node(cluster)
+        assert get_errno(os.rename, peer / "empty", peer / "frame") == 0
+    assert sync_file(peer / "frame") == 0
+    assert list_lost_paths(peer) == set()
+
+
+@pytest.mark.parametrize("fail_node", FAULTS_OF_UNUSED_MARKS)
+def test_flushed_file_after_a_sweep_over_open_files_has_no_loss(cluster, fail_node):
+    """The write to the 17th file also marks the following ones."""
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "first", "wb") as writer:
+        assert writer.evaluate_expression(
+            "len(files := [open(f'{path}{index}', 'wb', 0) for index in range(20)])") == "20"
+        assert writer.evaluate_expression(
+            "any(tile.write(b'a') and os.fsync(tile) for tile in files)") == "False"
+        assert writer.evaluate_expression("sum(tile.write(b'b') for tile in files[:17])") == "17"
+        fail_node(cluster)
+        assert get_errno(os.rename, peer / "first19", peer / "frame") == 0
+        assert writer.evaluate_expression("files[19].write(b'c') and files[19].close()") == "None"
+    assert (peer / "frame").read_bytes() == b"ac"
 
 
 @pytest.mark.parametrize("is_node_down", [True, False])
@@ -181,8 +265,8 @@ def test_write_that_a_crash_refuses_is_a_loss(cluster, is_node_down):
         cluster.start_node(2)
         if not is_node_down:
             assert writer.evaluate_expression("file.write(b'tail')") == "EIO"
-    check_no_new_name(mount / "partial")
     assert sync_file(mount / "partial") == errno.EIO
+    check_no_new_name(mount / "partial")
     check_no_new_name(peer / "partial")
 
 
@@ -197,8 +281,9 @@ def test_stores_that_a_crash_drops_are_a_loss(cluster):
     # The kernel's periodic write-back can precede the crash.
     if (peer / "mapped").read_bytes() == b"old":
         assert outcome == "EIO"
-        check_no_new_name(mount / "mapped")
         assert sync_file(mount / "mapped") == errno.EIO
+        assert sync_file(peer / "mapped") == 0
+        check_no_new_name(mount / "mapped")
         wait_until(lambda: list_lost_paths(peer) == {"/mapped"})
 
 
@@ -265,23 +350,48 @@ def test_killed_writer_of_inherited_descriptor_stays_listed(cluster):
     wait_until(lambda: list_paths(peer) == {f"/{name}" for name in names})
 
 
-@pytest.mark.xfail(strict=True, reason="a failed descriptor does not record when it failed")
-def test_write_of_failed_descriptor_after_restart_spares_rerun(cluster):
+@pytest.mark.parametrize("is_crash", [False, True])
+def test_write_of_failed_descriptor_after_restart_spares_rerun(cluster, is_crash):
     peer, _, mount = cluster.mounts
     with RemoteInterpreter(mount / "partial", "wb") as writer:
         assert writer.evaluate_expression("file.write(b'head')") == "4"
         crash_and_start(cluster)
         (peer / "partial").write_bytes(b"rerun")
-        cluster.restart_node(2)
+        crash_and_start(cluster) if is_crash else cluster.restart_node(2)
         assert writer.evaluate_expression("file.write(b'tail')") == "EIO"
     assert get_errno(os.rename, peer / "partial", peer / "frame") == 0
 
 
-@pytest.mark.xfail(strict=True, reason="shutil.move copies the file after any failed rename")
 def test_move_does_not_publish_copy_of_partial_file(cluster):
+    peer, other_peer, mount = cluster.mounts
+    (peer / "frame").write_bytes(b"good")
+    lose_write(cluster, "partial")
+    assert (mount / "partial").read_bytes() == b"old"
+    for directory in (mount, peer):
+        assert get_errno(shutil.move, directory / "partial", directory / "frame") == errno.EIO
+    for restart_node in (lambda: cluster.restart_node(2), lambda: crash_and_start(cluster)):
+        restart_node()
+        assert get_errno(shutil.copyfile, mount / "partial", mount / "frame") == errno.EIO
+    assert (peer / "frame").read_bytes() == b"good"
+    assert (other_peer / "partial").read_bytes() == b"old"
+    run_wutong("interrupted", "--release", peer / "partial")
+    assert (mount / "partial").read_bytes() == b"old"
+
+
+def test_move_does_not_publish_copy_of_directory_with_partial_file(cluster):
+    peer = cluster.mounts[0]
+    (peer / "staging").mkdir()
+    lose_write(cluster, "staging/partial")
+    with pytest.raises(shutil.Error):
+        shutil.move(peer / "staging", peer / "shot")
+    assert not (peer / "shot/partial").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a copy from the read of a log or database")
+def test_copy_without_rename_does_not_publish_partial_file(cluster):
     mount = cluster.mounts[2]
     lose_write(cluster, "partial")
-    assert get_errno(shutil.move, mount / "partial", mount / "frame") == errno.EIO
+    assert get_errno(shutil.copyfile, mount / "partial", mount / "frame") == errno.EIO
 
 
 def test_fsync_of_killed_caller_is_no_report(cluster):

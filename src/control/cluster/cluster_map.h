@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "cluster/controller/node_stability.h"
 #include "cluster/map/disk_record.h"
+#include "cluster/map/fence_record.h"
 #include "cluster/map/keyring.h"
 #include "cluster/map/quota_table.h"
 #include "cluster/map/restart_reservation.h"
@@ -61,6 +62,7 @@ struct NodeRecord {
   bool IsTransient() const { return is_ephemeral || IsInMaintenance(); }
   RestartReservation restart;
   std::string release;  // Of its latest incarnation. Empty if it or its controller ran 0.2.
+  FenceRecord fence;
 
   friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
 };

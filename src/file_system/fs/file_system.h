@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -206,6 +207,8 @@ struct CallStatus {
   bool follows_own_lookup = false;
   const Caller* caller = nullptr;  // Without it, the call checks no permission.
   CallAdmission* admission = nullptr;
+  // Of SyncFile: whether the caller is a thread of the process with this FileLock::pid.
+  std::function<bool(uint32_t)> is_of_process;
 };
 
 // Caches above the file system. Each call precedes the release of the lock that covered the data,
@@ -259,13 +262,18 @@ class KernelCache {
   // A fence has ended the lock of an open file. With `had_file_lock`, its dirty pages must not be
   // written back. InvalidateAll follows.
   virtual void RecordLostLock(InodeNumber /*inode*/, bool /*had_file_lock*/) {}
-  // FileSystem::HasOnlyFlushedWriters no longer holds for the file, possibly without a call on it.
+  // The file has got a buffer mark, possibly without a call on it.
   virtual void RecordBufferMark(InodeNumber /*inode*/) {}
-  // The inode shows the file's pending loss; see FileSystem::ListCrashedFiles.
+  // The inode shows the file's pending loss; see FileSystem::ListPendingLosses.
   virtual void RecordStoredLoss(InodeNumber /*inode*/) {}
   // A call is about to wait for the time of a shared `directory`, which has `name` in `parent`.
   virtual void RecordTimeQuery(InodeNumber /*directory*/, InodeNumber /*parent*/,
                                std::string_view /*name*/) {}
+  // The file has entered or left FileSystem::ListRefusedFiles.
+  virtual void RecordRefusal(InodeNumber /*inode*/, bool /*is_refused*/) {}
+  // A crash has failed `handle`. Its refused writes do not affect a file that has been truncated to
+  // size 0 after `failure_version`.
+  virtual void RecordFailedHandle(HandleId /*handle*/, Version /*failure_version*/) {}
   // A fence has ended every lock.
   virtual void InvalidateAll() {}
   // Returns those of `inodes` that a process may have changed under a file lock that a fence has
@@ -370,9 +378,13 @@ class FileSystem {
   virtual bool HasUncommittedChanges(InodeNumber inode) const = 0;
   // Whether the file has writable handles, of which none has failed or has anything to flush.
   virtual bool HasOnlyFlushedWriters(InodeNumber inode) const = 0;
-  // The files whose writers a crash of this node has failed, and for each whether it has a loss
-  // that its inode does not show yet.
-  virtual std::map<InodeNumber, bool> ListCrashedFiles() const = 0;
+  // Whether the file's inode may have a buffer mark, although no accepted write depends on it.
+  virtual bool HasUnusedMark(InodeNumber inode) const = 0;
+  // The files that have a loss of writes which their inode does not show yet.
+  virtual std::vector<InodeNumber> ListPendingLosses() const = 0;
+  // The files that cannot be opened read-only while they have lost writes, because a rename or link
+  // has failed.
+  virtual std::set<InodeNumber> ListRefusedFiles() const = 0;
   // Flushes and ends the handle.
   virtual Task<> Close(HandleId handle, CloseKind kind = CloseKind::kCompleted) = 0;
 

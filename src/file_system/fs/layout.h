@@ -16,6 +16,8 @@ namespace wutong::fs {
 inline constexpr BlockRange kInterruptedWriteRange{uint64_t{1} << 27, uint64_t{1} << 27};
 // Names a lock only. It is held to move a directory to another parent.
 inline constexpr BlockNumber kRenameLock = 2;
+// Names a lock only. See fs/files/loss_index.h.
+inline constexpr BlockNumber kLossIndexLock = 4;
 
 // A data block holds bytes of one aligned window of one file. A map page lists the extents of 64.
 inline constexpr uint64_t kWindowSize = kMaxBlockSize;
@@ -199,6 +201,7 @@ struct WriteLoss {
   Version release_version = 0;    // Of the latest release by an operator.
   // Not 0 if `has_dropped_writes` stands only for its mark, which a later writer has replaced.
   Incarnation replaced_incarnation = 0;
+  Version crash_version = 0;  // Of the latest fence whose reported loss has been stored.
 };
 
 struct Inode {

@@ -331,6 +331,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           CO_TRY(CheckAccess(call, *locked.cached, options.access));
           CO_TRY(CheckNotAbandoned(change_call));
           CO_TRY(CheckContentsAreCurrent(session, inode, locked.GetInode()));
+          if (options.access == R_OK) CO_TRY(session.lost_writes.CheckMayCopy(*locked.cached));
           handle.is_directory = locked.GetInode().IsDirectory();
           session.membership.GetScope().Spawn(session.PinOpenFile(inode));
           if (!options.is_writable && !handle.is_directory) {
@@ -379,11 +380,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     if (request.writeback_check) {
       // The pages may hold the stores of any handle's mapping.
       handle->file->FailWritableHandles(GetPosixErrno(offset.error()));
-      co_await StoreLoss(handle->file->inode, {request.writeback_check->page_version});
+      co_await StoreLoss(handle->file->inode,
+                         [&] { return request.writeback_check->page_version; });
     } else if (handle->has_lost_lock && !handle->is_writable &&
                !std::exchange(handle->has_refused_write, true)) {
       // A writer from before the node's crash. Many ignore the error of their last write.
-      co_await StoreLoss(handle->file->inode, {});
+      co_await StoreLoss(handle->file->inode, [&] { return handle->failure_version; });
     }
     co_return offset;
   }
@@ -505,17 +507,26 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const auto is_usable = [&file](const Handle* handle) {
       return !handle->has_lost_lock && handle->failure_count == file->failure_count;
     };
-    return file && file->writable_handle_count > 0 && !file->NeedsFlush() &&
+    return file && file->writable_handle_count > 0 &&
+           (!file->NeedsFlush() || (!file->HasUnflushedChanges() && HasUnusedMark(inode))) &&
            std::ranges::all_of(file->writable_handles | std::views::values, is_usable);
   }
 
-  std::map<InodeNumber, bool> ListCrashedFiles() const override {
+  bool HasUnusedMark(InodeNumber inode) const override {
     const OpenFileTable& table = runner_.GetOpenFiles();
-    std::map<InodeNumber, bool> files;
-    for (const InodeNumber inode : table.GetCrashedFiles().ancestors_by_file | std::views::keys) {
-      files[inode] = table.GetPendingLosses().contains(inode);
-    }
-    return files;
+    const std::shared_ptr<OpenFile> file = table.FindFile(inode);
+    return file && !file->buffer_mark.incarnations.empty() && file->buffer.IsEmpty() &&
+           file->failure_count == 0 && !file->has_lost_log && !file->incomplete_append_offset &&
+           !table.GetPendingLosses().contains(inode);
+  }
+
+  std::vector<InodeNumber> ListPendingLosses() const override {
+    const auto inodes = runner_.GetOpenFiles().GetPendingLosses() | std::views::keys;
+    return {inodes.begin(), inodes.end()};
+  }
+
+  std::set<InodeNumber> ListRefusedFiles() const override {
+    return runner_.GetOpenFiles().GetRefusedInodes();
   }
 
   Task<> Close(HandleId id, CloseKind kind) override {
@@ -673,10 +684,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     co_return result;
   }
 
-  Task<> StoreLoss(InodeNumber inode, PendingLoss loss) {
+  // Calls `get_data_version` once the node has joined.
+  Task<> StoreLoss(InodeNumber inode, std::function<Version()> get_data_version) {
     bool is_recorded = false;
     std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
-      if (!std::exchange(is_recorded, true)) session.lost_writes.RecordLoss(inode, loss);
+      if (!std::exchange(is_recorded, true))
+        session.lost_writes.RecordLoss(inode, {get_data_version()});
       co_await session.lost_writes.WaitUntilStored(inode);
       co_return {};
     });

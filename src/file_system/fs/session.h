@@ -13,6 +13,8 @@
 #include "fs/caching/sequence_prefetcher.h"
 #include "fs/caching/tree_prefetcher.h"
 #include "fs/delay_queue.h"
+#include "fs/files/crash_reports.h"
+#include "fs/files/loss_index.h"
 #include "fs/files/lost_writes.h"
 #include "fs/files/open_deadlines.h"
 #include "fs/files/open_file_table.h"
@@ -79,7 +81,9 @@ struct Session {
   ProvisionalChanges provisional{log};
   WriteBack write_back{*this, options.memory_budget_bytes / 3};
   WriteMarks write_marks{*this};
+  CrashReports crash_reports{membership.GetMap()};
   LostWrites lost_writes{*this};
+  LossIndex loss_index{*this, loop};
   ExpiringSemaphore read_memory{loop,
                                 std::max(options.memory_budget_bytes / 4, kMinReadMemoryBytes)};
   ExpiringSemaphore listing_calls{loop, kMaxConcurrentListingCount};

@@ -92,6 +92,8 @@ class RequestDispatcher final : public fs::KernelCache {
   Task<> WaitForInodeInvalidation(fs::InodeNumber inode) override;
   void RecordBufferMark(fs::InodeNumber inode) override { handles_.MirrorFlushState(inode); }
   void RecordStoredLoss(fs::InodeNumber inode) override;
+  void RecordRefusal(fs::InodeNumber inode, bool is_refused) override;
+  void RecordFailedHandle(fs::HandleId handle, Version failure_version) override;
   void RecordLostLock(fs::InodeNumber inode, bool had_file_lock) override;
   void RecordTimeQuery(fs::InodeNumber directory, fs::InodeNumber parent,
                        std::string_view name) override {

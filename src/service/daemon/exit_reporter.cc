@@ -24,6 +24,7 @@ namespace {
 // The descriptors of the child.
 constexpr int kSocketDescriptor = STDERR_FILENO + 1;
 constexpr int kNodePidDescriptor = kSocketDescriptor + 1;
+constexpr int kFileSocketDescriptor = kNodePidDescriptor + 1;
 
 // The first message on the socket. Each later one is kMountByte or a confirmation.
 struct ReporterSettings {
@@ -46,6 +47,20 @@ bool WaitForNodeExit() {
          (node_exit.revents & POLLIN) != 0 && size == 0 && mount_count == 0;
 }
 
+// Adds the queued reports to `files`, and returns whether there were any. With `waits`, that is
+// false only once the watchdog has exited.
+bool ReceiveFiles(cluster::ReportedFiles& files, bool waits) {
+  bool has_received = false;
+  for (fuse::FileReport report;
+       TEMP_FAILURE_RETRY(recv(kFileSocketDescriptor, &report, sizeof(report),
+                               waits && !has_received ? 0 : MSG_DONTWAIT)) == sizeof(report);
+       has_received = true) {
+    (report.has_lost_writes != 0 ? files.lost_inodes : files.unused_mark_inodes)
+        .insert(report.inode);
+  }
+  return has_received;
+}
+
 }  // namespace
 
 Result<> RunExitReporter() {
@@ -66,8 +81,14 @@ Result<> RunExitReporter() {
     controllers.push_back(record.address);
   }
   real_runtime::RealEventLoop loop({.max_poll_duration = 0ns});
-  const security::ClusterClient client(loop, *keys);
-  loop.RunTask(cluster::ReportProcessExit(client.GetEndpoint(), controllers, settings.process));
+  cluster::ReportedFiles reported_files;
+  ReceiveFiles(reported_files, /*waits=*/false);
+  do {
+    // A controller closes an idle connection.
+    const security::ClusterClient client(loop, *keys);
+    loop.RunTask(cluster::ReportProcessExit(client.GetEndpoint(), controllers, settings.process,
+                                            reported_files));
+  } while (ReceiveFiles(reported_files, /*waits=*/true));
   return {};
 }
 
@@ -75,21 +96,25 @@ Result<ExitReporter> ExitReporter::Start(const config::NodeConfig& config,
                                          cluster::ProcessToken process) {
   const real_runtime::OwnedDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
   std::array<int, 2> sockets{};
-  if (!pidfd || socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+  std::array<int, 2> file_sockets{};
+  if (!pidfd || socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0 ||
+      socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, file_sockets.data()) != 0) {
     return host::MakeSystemError("start", kExitReporterCommand);
   }
   real_runtime::OwnedDescriptor own_socket(sockets[0]);
   const real_runtime::OwnedDescriptor child_socket(sockets[1]);
+  real_runtime::OwnedDescriptor own_file_socket(file_sockets[0]);
+  const real_runtime::OwnedDescriptor child_file_socket(file_sockets[1]);
   const Buffer settings =
       Encode(ReporterSettings{process, config.credentials_file, config.data_directory});
   if (write(own_socket.Get(), settings.data(), settings.size()) < 0) {
     return host::MakeSystemError("start", kExitReporterCommand);
   }
-  const pid_t child_pid =
-      TRY(host::StartChildProcess({.arguments = {"/proc/self/exe", kExitReporterCommand},
-                                   .descriptors = {child_socket.Get(), pidfd.Get()}}));
-  fuse::Watchdog::SetExitSocket(own_socket.Get());
-  return ExitReporter(std::move(own_socket), child_pid);
+  const pid_t child_pid = TRY(host::StartChildProcess(
+      {.arguments = {"/proc/self/exe", kExitReporterCommand},
+       .descriptors = {child_socket.Get(), pidfd.Get(), child_file_socket.Get()}}));
+  fuse::Watchdog::SetExitSocket(own_socket.Get(), own_file_socket.Get());
+  return ExitReporter(std::move(own_socket), std::move(own_file_socket), child_pid);
 }
 
 void ExitReporter::StopChild() const {

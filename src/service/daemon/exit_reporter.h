@@ -8,7 +8,7 @@ namespace wutong::daemon {
 // The command of this executable that calls RunExitReporter.
 inline constexpr char kExitReporterCommand[] = "report-exit";
 
-// Runs as the child of an ExitReporter, and returns after the node has exited.
+// Runs as the child of an ExitReporter, and returns after the node and its watchdog have exited.
 Result<> RunExitReporter();
 
 // A child process that tells the controllers when this process has exited, so that they fence it
@@ -28,10 +28,12 @@ class ExitReporter {
   void StopChild() const;
 
  private:
-  ExitReporter(real_runtime::OwnedDescriptor socket, pid_t child_pid)
-      : socket_(std::move(socket)), child_pid_(child_pid) {}
+  ExitReporter(real_runtime::OwnedDescriptor socket, real_runtime::OwnedDescriptor file_socket,
+               pid_t child_pid)
+      : socket_(std::move(socket)), file_socket_(std::move(file_socket)), child_pid_(child_pid) {}
 
   real_runtime::OwnedDescriptor socket_;
+  real_runtime::OwnedDescriptor file_socket_;  // For the watchdog's fuse::FileReports.
   pid_t child_pid_;
 };
 

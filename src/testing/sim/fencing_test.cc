@@ -158,6 +158,17 @@ TEST_P(PausedWriterTest, OpenFileSurvivesIfPeersOnlyReadAndRenameIt) {
   EXPECT_TRUE(farm_.ReadTree(kPeer) == (Tree{{"/renamed", flushed_ + buffered_ + "end"}}));
 }
 
+TEST_P(PausedWriterTest, RefusedRenameSucceedsOnceTheWriterHasStoredItsBuffer) {
+  EXPECT_EQ(GetErrno(farm_.TryCall(kPeer, &PathClient::Rename, "/file", "/renamed",
+                                   fs::RenameMode::kReplace)),
+            EIO);
+  farm_.GetMachine(kWriter).Resume();
+  ASSERT_TRUE(farm_.WaitUntilHealthy());
+  farm_.Call(kWriter, &PathClient::GetAttributes, "/file");
+  farm_.Call(kPeer, &PathClient::Rename, "/file", "/renamed", fs::RenameMode::kReplace);
+  EXPECT_TRUE(farm_.ReadTree(kPeer) == (Tree{{"/renamed", flushed_ + buffered_}}));
+}
+
 TEST_P(PausedWriterTest, OpenFileFailsIfPeerChangedIt) {
   farm_.Call(kPeer, &PathClient::WriteFile, "/file", "peer");
   farm_.GetMachine(kWriter).Resume();

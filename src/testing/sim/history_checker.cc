@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sim/lost_write_checker.h"
 #include "sim/register_checker.h"
 
 namespace wutong::sim {
@@ -93,6 +94,7 @@ class HistoryChecker {
     for (const auto& [inode, accesses] : extended_attributes_) {
       CheckRegister(accesses, 0, [&] { return fmt::format("extended attribute of {:#x}", inode); });
     }
+    std::ranges::move(CheckLostWrites(history_), std::back_inserter(violations_));
     return std::move(violations_);
   }
 
@@ -401,9 +403,12 @@ class HistoryChecker {
   }
 
   // Whether a crash, a fence or a failed commit has preceded the flush of a create or write of the
-  // operand, on any node, and has been neither made good by that flush nor followed by a
-  // truncation.
+  // operand or of a file below it, on any node, and has been neither made good by that flush nor
+  // followed by a truncation.
   bool MayHaveLostWrites() const {
+    const std::set<fs::InodeNumber> moved_inodes =
+        operation_->type == kRename ? ListPossiblyMovedInodes(history_, *operation_)
+                                    : std::set<fs::InodeNumber>();
     for (size_t index = 0; index < history_.operations.size(); ++index) {
       const Operation& change = history_.operations[index];
       if (change.start.order > operation_->end->order) break;
@@ -413,9 +418,13 @@ class HistoryChecker {
           interval.end == history_.last_order)
         continue;
       const uint64_t accepted_order = change.end ? change.end->order : interval.end;
-      if (change.type == kCreate && !change.end && MayHaveCreatedOperand(change, accepted_order))
+      if (change.type == kCreate && !change.end &&
+          (moved_inodes.contains(change.name.parent) ||
+           MayHaveCreatedOperand(change, accepted_order))) {
         return true;
-      if (change.inode == 0 || !MayBeOperand(change.inode) ||
+      }
+      if (change.inode == 0 ||
+          !(moved_inodes.contains(change.inode) || MayBeOperand(change.inode)) ||
           WasEmptiedAfter(change.inode, accepted_order))
         continue;
       const bool was_dropped = interval.is_optional && interval.end < operation_->end->order;

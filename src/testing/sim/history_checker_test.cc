@@ -225,6 +225,43 @@ TEST_F(HistoryCheckerTest, LinkMayFailOnAnyNodeFromALossUntilATruncation) {
   ExpectViolation("unexpected error");
 }
 
+TEST_F(HistoryCheckerTest, LinkMustFailIfAReadShowsALostWrite) {
+  AddWrite(6);
+  AddOperation(0, {.type = kCrash});
+  AddOperation(1, {.type = kLink, .name = {fs::kRootInode, "link"}, .inode = kFile});
+  AddRead(6);
+  ExpectValid();
+  history_.operations.back().values = {5};
+  ExpectViolation("a file with a lost write has got a name");
+}
+
+TEST_F(HistoryCheckerTest, LinkMaySucceedAfterALostWriteAndATruncation) {
+  AddWrite(6);
+  AddOperation(0, {.type = kCrash});
+  AddRead(5);
+  AddOperation(1, {.type = kTruncate, .inode = kFile, .first_slot = 0});
+  AddOperation(1, {.type = kLink, .name = {fs::kRootInode, "link"}, .inode = kFile});
+  ExpectValid();
+}
+
+TEST_F(HistoryCheckerTest, RenameOfADirectoryMayFailOnlyAboveALoss) {
+  constexpr fs::InodeNumber kDirectory = 11;
+  const Name name{fs::kRootInode, "directory"};
+  const Operation rename{
+      .type = kRename, .name = name, .target = {fs::kRootInode, "moved"}, .error = EIO};
+  final_inodes_.insert(kDirectory);
+  AddOperation(1, {.type = kMakeDirectory, .name = name, .inode = kDirectory});
+  AddWrite(6);
+  AddOperation(0, {.type = kCrash});
+  AddOperation(1, rename);
+  ExpectViolation("unexpected error");
+  history_.operations.resize(history_.operations.size() - 2);
+  AddOperation(1, {.type = kLink, .name = {kDirectory, "link"}, .inode = kFile});
+  AddOperation(0, {.type = kCrash});
+  AddOperation(1, rename);
+  ExpectValid();
+}
+
 TEST_F(HistoryCheckerTest, UnlinkedFileStaysOpenUnlessFenced) {
   AddOperation(1, {.type = kUnlink, .name = name_});
   final_inodes_.erase(kFile);

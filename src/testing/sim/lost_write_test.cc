@@ -11,6 +11,7 @@ constexpr size_t kPeer = 0;
 constexpr size_t kOtherPeer = 1;
 constexpr size_t kWriter = 3;
 const std::string kPath = "/partial";
+const std::string kNestedPath = "/staging/layer/partial";
 
 class LostWriteTest : public testing::Test {
  protected:
@@ -73,6 +74,51 @@ class LostWriteTest : public testing::Test {
         farm_.TryCall(kPeer, &PathClient::Rename, kPath, "/frame", fs::RenameMode::kReplace));
     EXPECT_EQ(farm_.Call(kPeer, &PathClient::ReadFile, "/frame"), contents);
     EXPECT_EQ(CountListedLosses(), 0);
+  }
+
+  fs::InodeNumber GetInode() {
+    return farm_.Call(kWriter, &PathClient::GetAttributes, kPath).inode;
+  }
+
+  void CrashWriter(const cluster::ReportedFiles& files) {
+    const Incarnation incarnation = farm_.GetMembership(kWriter).GetIncarnation();
+    farm_.CrashNode(kWriter, 0s, files);
+    farm_.WaitForRecovery(incarnation, kPeer);
+  }
+
+  // Returns a handle of a file below "/staging". The peer has renamed a directory before.
+  fs::HandleId OpenNestedFile() {
+    farm_.Call(kPeer, &PathClient::MakeDirectory, "/new");
+    EXPECT_EQ(RenameOnPeer("/new", "/staging"), 0);
+    farm_.Call(kPeer, &PathClient::MakeDirectory, "/staging/layer");
+    farm_.Call(kPeer, &PathClient::WriteFile, kNestedPath, "old");
+    return farm_.Call(kWriter, &PathClient::Open, kNestedPath, O_RDWR);
+  }
+
+  int RenameOnPeer(const std::string& source, const std::string& target, size_t index = kPeer) {
+    return GetErrno(
+        farm_.TryCall(index, &PathClient::Rename, source, target, fs::RenameMode::kReplace));
+  }
+
+  void ExpectDirectoryIsRefusedUntilRerun() {
+    for (const size_t index : {kPeer, kOtherPeer}) {
+      EXPECT_EQ(RenameOnPeer("/staging", "/shot", index), EIO);
+      EXPECT_EQ(RenameOnPeer("/staging/layer", "/layer", index), EIO);
+    }
+    farm_.Call(kPeer, &PathClient::MakeDirectory, "/staging/other");
+    EXPECT_EQ(RenameOnPeer("/staging/other", "/other"), 0);
+    farm_.Call(kOtherPeer, &PathClient::WriteFile, kNestedPath, "rerun");
+    EXPECT_EQ(RenameOnPeer("/staging", "/shot"), 0);
+  }
+
+  void RefuseWriteBack(fs::HandleId handle) {
+    const fs::WriteRequest request{
+        .handle = handle,
+        .offset = 0,
+        .data = Buffer::CopyFrom("new"),
+        .writeback_check = fs::WritebackCheck{
+            [] { return true; }, [](std::string_view) { return std::optional<Buffer>(); }}};
+    EXPECT_FALSE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Write(request)));
   }
 
   FaultTestFarm farm_;
@@ -230,17 +276,107 @@ TEST_F(LostWriteTest, DropDoesNotAffectTheRerunOfAPeer) {
 
 TEST_F(LostWriteTest, RefusedWriteBackIsALoss) {
   farm_.Call(kPeer, &PathClient::WriteFile, kPath, "old");
-  const fs::HandleId handle = farm_.Call(kWriter, &PathClient::Open, kPath, O_RDWR);
-  const fs::WriteRequest request{
-      .handle = handle,
-      .offset = 0,
-      .data = Buffer::CopyFrom("new"),
-      .writeback_check = fs::WritebackCheck{
-          [] { return true; }, [](std::string_view) { return std::optional<Buffer>(); }}};
-  EXPECT_FALSE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Write(request)));
+  RefuseWriteBack(farm_.Call(kWriter, &PathClient::Open, kPath, O_RDWR));
   ExpectNoNewName(kPeer);
   EXPECT_EQ(SyncFile(kPeer), EIO);
   EXPECT_EQ(CountListedLosses(), 1);
+}
+
+TEST_F(LostWriteTest, ReportedLossCountsOnce) {
+  farm_.Call(kPeer, &PathClient::WriteFile, kPath, "old");
+  CrashWriter({.lost_inodes = {GetInode()}});
+  ExpectNoNewName(kOtherPeer);
+  EXPECT_EQ(SyncFile(kOtherPeer), EIO);
+  EXPECT_EQ(SyncFile(kPeer), 0);
+  EXPECT_EQ(CountListedLosses(), 1);
+  farm_.Call(kPeer, &PathClient::WriteFile, kPath, "rerun");
+  ExpectNoLoss("rerun");
+  farm_.ExpectClean();
+}
+
+TEST_F(LostWriteTest, CallThatWaitsForTheFenceSeesTheReportedLoss) {
+  farm_.Call(kWriter, &PathClient::WriteFile, kPath, "old");
+  farm_.CrashNode(kWriter, 100ms, {.lost_inodes = {GetInode()}});
+  const auto link = farm_.StartCall(kOtherPeer, &PathClient::Link, kPath, "/link");
+  EXPECT_EQ(SyncFile(kPeer), EIO);
+  EXPECT_EQ(GetErrno(farm_.WaitForCall(link)), EIO);
+}
+
+TEST_F(LostWriteTest, ReportedLossOutlastsItsReport) {
+  farm_.Call(kPeer, &PathClient::WriteFile, kPath, "old");
+  for (const cluster::ReportedFiles& files : {cluster::ReportedFiles{{GetInode()}}, {}}) {
+    CrashWriter(files);
+    farm_.StartNode(kWriter);
+    ASSERT_TRUE(farm_.WaitUntilHealthy());
+  }
+  ExpectNoNewName(kPeer);
+}
+
+TEST_F(LostWriteTest, NextMasterStoresTheReportedLoss) {
+  farm_.Call(kOtherPeer, &PathClient::WriteFile, kPath, "old");
+  const fs::InodeNumber inode = GetInode();
+  ASSERT_EQ(farm_.GetMembership(kPeer).GetMap().groups[GetGroupId(inode)].GetPrimary(),
+            farm_.GetMembership(kOtherPeer).GetNodeId());
+  farm_.GetMachine(kOtherPeer).Pause();
+  farm_.CrashNode(kWriter, 0s, {.lost_inodes = {inode}});
+  farm_.RunFor(100ms);
+  farm_.KillNode(kOtherPeer, /*is_power_loss=*/true);
+  farm_.RunFor(5s);
+  farm_.StartNode(kOtherPeer);
+  farm_.StartNode(kWriter);
+  ASSERT_TRUE(farm_.WaitUntilHealthy());
+  EXPECT_EQ(CountListedLosses(), 1);
+}
+
+TEST_F(LostWriteTest, ReportedUnusedMarkIsNoLoss) {
+  farm_.Call(kWriter, &PathClient::Open, kPath, O_WRONLY | O_CREAT | O_EXCL);
+  const fs::InodeNumber inode = GetInode();
+  EXPECT_TRUE(farm_.GetFileSystem(kWriter).HasUnusedMark(inode));
+  CrashWriter({.unused_mark_inodes = {inode}});
+  EXPECT_EQ(SyncFile(kOtherPeer), 0);
+  farm_.StartNode(kWriter);
+  ASSERT_TRUE(farm_.WaitUntilHealthy());
+  CrashWriter({});
+  ExpectNoLoss("");
+}
+
+TEST_F(LostWriteTest, MarkOfABufferedWriteIsInUse) {
+  BufferWrite();
+  EXPECT_FALSE(farm_.GetFileSystem(kWriter).HasUnusedMark(GetInode()));
+}
+
+TEST_F(LostWriteTest, PeersRefuseTheDirectoriesAboveTheLossOfACrash) {
+  farm_.Call(kWriter, &PathClient::Write, OpenNestedFile(), 0, "new");
+  const Incarnation incarnation = farm_.GetMembership(kWriter).GetIncarnation();
+  farm_.KillNode(kWriter, /*is_power_loss=*/true);
+  ASSERT_TRUE(
+      farm_.WaitUntil([&] { return !farm_.GetMembership(kPeer).GetMap().IsLive(incarnation); }));
+  ExpectDirectoryIsRefusedUntilRerun();
+}
+
+TEST_F(LostWriteTest, PeersRefuseTheDirectoriesAboveAReportedLoss) {
+  OpenNestedFile();
+  CrashWriter(
+      {.lost_inodes = {farm_.Call(kWriter, &PathClient::GetAttributes, kNestedPath).inode}});
+  ExpectDirectoryIsRefusedUntilRerun();
+}
+
+TEST_F(LostWriteTest, PeersRefuseTheDirectoriesAboveTheLossOfARunningNode) {
+  RefuseWriteBack(OpenNestedFile());
+  EXPECT_EQ(RenameOnPeer("/staging", "/shot", kWriter), EIO);
+  farm_.RunFor(100ms);
+  ExpectDirectoryIsRefusedUntilRerun();
+}
+
+TEST_F(LostWriteTest, OnlyTheFirstRenameOfADirectoryReadsTheList) {
+  OpenNestedFile();
+  const int64_t& load_count =
+      farm_.GetMachine(kPeer).GetMetrics().GetValue("fs_loss_index_loads_total");
+  EXPECT_EQ(RenameOnPeer("/staging", "/shot"), 0);
+  EXPECT_EQ(RenameOnPeer("/shot", "/staging", kOtherPeer), 0);
+  farm_.RunFor(5s);
+  EXPECT_EQ(RenameOnPeer("/staging", "/shot"), 0);
+  EXPECT_EQ(load_count, 1);
 }
 
 TEST_F(LostWriteTest, MarkAddsNoRecordToAPublish) {

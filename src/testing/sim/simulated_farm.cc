@@ -92,7 +92,8 @@ void SimulatedFarm::KillNode(size_t index, bool is_power_loss) {
   is_power_loss ? GetMachine(index).LosePower() : GetMachine(index).Kill();
 }
 
-void SimulatedFarm::CrashNode(size_t index, Duration report_delay) {
+void SimulatedFarm::CrashNode(size_t index, Duration report_delay,
+                              const cluster::ReportedFiles& files) {
   KillNode(index);
   const auto send_report = [](Duration delay, Task<> report) -> Task<> {
     co_await Sleep(delay);
@@ -100,10 +101,10 @@ void SimulatedFarm::CrashNode(size_t index, Duration report_delay) {
   };
   for (size_t sender = 0; sender < GetNodeCount(); ++sender) {
     if (!HasProcess(sender)) continue;
-    return GetMachine(sender).GetScope().Spawn(
-        send_report(report_delay,
-                    cluster::ReportProcessExit(GetNode(sender)->GetRpcEndpoint(),
-                                               GetControllerAddresses(), hosts_[index]->process)));
+    return GetMachine(sender).GetScope().Spawn(send_report(
+        report_delay,
+        cluster::ReportProcessExit(GetNode(sender)->GetRpcEndpoint(), GetControllerAddresses(),
+                                   hosts_[index]->process, files)));
   }
 }
 

@@ -47,7 +47,8 @@ class SimulatedFarm : public cluster::ClusterSimulation {
   void StartNode(size_t index);
   void KillNode(size_t index, bool is_power_loss = false);
   // Kills the process, and reports its exit after `report_delay` from another running node.
-  void CrashNode(size_t index, Duration report_delay = 0s);
+  void CrashNode(size_t index, Duration report_delay = 0s,
+                 const cluster::ReportedFiles& files = {});
   // Like a hypervisor's pause: the machine's clock stops too, and its packets are dropped.
   void FreezeMachine(size_t index);
   // `is_detected`: the node has a clock that has counted the pause.

@@ -281,6 +281,7 @@ TEST(WriteMarksTest, ListsThousandsOfLongPathsInPages) {
     const fs::HandleId handle = CreateFile(farm, path);
     expected.insert(path);
     if (index % 10 != 0) {
+      farm.Call(kWriter, &PathClient::Write, handle, 0, "x");
       lost_paths.insert(path);
       continue;
     }

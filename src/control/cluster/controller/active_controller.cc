@@ -332,13 +332,16 @@ Task<> ActiveController::FenceExitedProcesses() {
   co_await Sleep(kFirstFenceDelay);
   for (;; co_await exits_.GetReportCondition().Wait()) {
     while (!verifier_.IsVerified()) co_await round_committed_.Wait();
+    bool is_changed = false;
     for (const auto& [id, node] : draft_.nodes) {
       if (node.incarnation != 0 &&
           exits_.HasExited(draft_.incarnations.at(node.incarnation).process)) {
         Fence(node.incarnation, FenceCause::kProcessExit);
-        scope_.Spawn(CommitDraft());
+        is_changed = true;
       }
     }
+    // The epoch of a fence has its files, so no peer gets a lock without them.
+    if (exits_.CopyFiles(draft_) || is_changed) scope_.Spawn(CommitDraft());
   }
 }
 
@@ -346,6 +349,7 @@ void ActiveController::Fence(Incarnation incarnation, FenceCause cause) {
   NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(incarnation).node);
   Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}: {}", incarnation,
       node.name, draft_.epoch, DescribeFenceCause(cause));
+  node.fence = {draft_.incarnations.at(incarnation).process, incarnation};
   FenceIncarnation(draft_, incarnation, disk_reports_);
   RecordFence(node, cause, draft_.tick);
   detector_.RemoveIncarnation(incarnation);

@@ -6,22 +6,38 @@ namespace wutong::cluster {
 namespace {
 
 constexpr Duration kReportTimeout = 1s;
+// These bound the size of the map. The lock masters store the files long before that age.
+constexpr size_t kMaxMapInodeCount = 8192;
+constexpr uint64_t kMaxRecordAgeTicks = 600;
 
 struct ReportExitRequest {
   static constexpr rpc::MethodId kMethod = 13;
+  static constexpr size_t kBaseFieldCount = 1;
   using Response = rpc::EmptyResponse;
 
   ProcessToken process = ProcessToken::kNone;
+  ReportedFiles files;
 };
+
+void AddInodes(const std::set<BlockNumber>& added, std::set<BlockNumber>& inodes) {
+  for (const BlockNumber inode : added) {
+    if (inodes.size() < ReportedFiles::kMaxInodeCount) inodes.insert(inode);
+  }
+}
+
+void AddFiles(const ReportedFiles& added, ReportedFiles& files) {
+  AddInodes(added.lost_inodes, files.lost_inodes);
+  AddInodes(added.unused_mark_inodes, files.unused_mark_inodes);
+}
 
 }  // namespace
 
 Task<> ReportProcessExit(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
-                         ProcessToken process) {
+                         ProcessToken process, ReportedFiles files) {
   std::vector<Task<Result<rpc::EmptyResponse>>> calls;
   calls.reserve(controllers.size());
   for (const Address& controller : controllers) {
-    calls.push_back(rpc.Call(controller, {}, ReportExitRequest{process},
+    calls.push_back(rpc.Call(controller, {}, ReportExitRequest{process, files},
                              {rpc::Channel::kControl, kReportTimeout}));
   }
   co_await WhenAll(std::move(calls));
@@ -31,14 +47,36 @@ ExitReports::ExitReports(EventLoop& loop, rpc::RpcEndpoint& rpc)
     : scope_(loop),
       registration_(
           rpc.Serve<ReportExitRequest>(scope_, [this](rpc::CallHeader, ReportExitRequest request) {
-            return AddReport(request.process);
+            return AddReport(request.process, std::move(request.files));
           })) {}
 
-Task<Result<rpc::EmptyResponse>> ExitReports::AddReport(ProcessToken process) {
-  if (process != ProcessToken::kNone && processes_.insert(process).second) {
-    report_order_.push_back(process);
-    report_added_.NotifyAll();
+bool ExitReports::CopyFiles(ClusterMap& map) const {
+  bool has_changed = false;
+  size_t inode_count = 0;
+  for (auto& [id, node] : map.nodes) {
+    if (node.fence.files.CountInodes() > 0 && map.tick > node.fence_tick + kMaxRecordAgeTicks) {
+      node.fence = {};
+      has_changed = true;
+    }
+    inode_count += node.fence.files.CountInodes();
   }
+  for (auto& [id, node] : map.nodes) {
+    const auto report = processes_.find(node.fence.process);
+    if (report == processes_.end() || inode_count >= kMaxMapInodeCount) continue;
+    const size_t previous_count = node.fence.files.CountInodes();
+    AddFiles(report->second, node.fence.files);
+    inode_count += node.fence.files.CountInodes() - previous_count;
+    has_changed |= node.fence.files.CountInodes() > previous_count;
+  }
+  return has_changed;
+}
+
+Task<Result<rpc::EmptyResponse>> ExitReports::AddReport(ProcessToken process, ReportedFiles files) {
+  if (process == ProcessToken::kNone) co_return rpc::EmptyResponse{};
+  const auto [report, is_new] = processes_.try_emplace(process);
+  if (is_new) report_order_.push_back(process);
+  AddFiles(files, report->second);
+  report_added_.NotifyAll();
   if (report_order_.size() > kMaxNodeCount) {
     processes_.erase(report_order_.front());
     report_order_.pop_front();

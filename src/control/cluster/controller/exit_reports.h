@@ -2,20 +2,21 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
-#include "cluster/process_token.h"
+#include "cluster/cluster_map.h"
 #include "rpc/rpc_endpoint.h"
 #include "runtime/sync.h"
 
 namespace wutong::cluster {
 
 // Tells every controller that every thread of the process has exited, and that its machine's kernel
-// answers nothing from caches. Makes one attempt; if it fails, the lease applies.
+// answers nothing from caches. Makes one attempt; if it fails, the lease applies. A further report
+// can add `files`.
 Task<> ReportProcessExit(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
-                         ProcessToken process);
+                         ProcessToken process, ReportedFiles files = {});
 
 // The latest exits that were reported to this controller, whether or not it was active.
 class ExitReports {
@@ -23,12 +24,14 @@ class ExitReports {
   ExitReports(EventLoop& loop, rpc::RpcEndpoint& rpc);
 
   bool HasExited(ProcessToken process) const { return processes_.contains(process); }
+  // Gives the FenceRecords of `map` the reported files. Returns whether it has changed any.
+  bool CopyFiles(ClusterMap& map) const;
   Condition& GetReportCondition() { return report_added_; }
 
  private:
-  Task<Result<rpc::EmptyResponse>> AddReport(ProcessToken process);
+  Task<Result<rpc::EmptyResponse>> AddReport(ProcessToken process, ReportedFiles files);
 
-  std::set<ProcessToken> processes_;
+  std::map<ProcessToken, ReportedFiles> processes_;
   std::deque<ProcessToken> report_order_;
   Condition report_added_;
   TaskScope scope_;

@@ -12,7 +12,6 @@
 namespace wutong::fs {
 namespace {
 
-// Recoveries use the first half of the range, and running nodes the second.
 constexpr uint64_t kHalfRangeSize = kInterruptedWriteRange.count / 2;
 // A position in the list is a record's index in the range times this, plus a file's index.
 constexpr uint64_t kPositionsPerRecord = kMaxBlockSize;
@@ -22,6 +21,7 @@ constexpr size_t kMaxLoggedPathCount = 256;
 constexpr size_t kConcurrentReadCount = 16;
 // A read stalls while its group is unavailable.
 constexpr Duration kInspectionTimeout = 5s;
+constexpr Duration kStagingTimeout = 2s;
 
 // By inode number: the parent and name. The parent is 0 if the inode names no entry.
 struct Locations {
@@ -48,7 +48,7 @@ Task<std::optional<FileStatus>> ReadLocation(Session& session, InodeNumber numbe
     location = {inode->parent, std::move(inode->name)};
   co_return FileStatus{inode->status,
                        std::max(inode->emptied_version, inode->write_loss.release_version),
-                       HasStoredLoss(session.membership.GetMap(), *inode)};
+                       session.lost_writes.HasStoredLoss(number, *inode)};
 }
 
 // Like ReadLocation. The file counts as deleted once its name exists, as after a rerun.
@@ -184,14 +184,27 @@ BlockNumber GetRecoveryRecordNumber(Incarnation incarnation) {
   return kInterruptedWriteRange.first + (incarnation % kHalfRangeSize);
 }
 
-Task<BlockNumber> FindUnusedRecordNumber(Session& session) {
+Task<BlockNumber> FindUnusedRecordNumber(Session& session, bool may_list_losses) {
+  const BlockRange range =
+      may_list_losses ? kLossRecordRange.GetSuffix(kInterruptedWriteRange.first + kHalfRangeSize)
+                      : kInterruptedWriteRange.GetSuffix(kLossRecordRange.GetEnd());
   for (;;) {
-    const BlockNumber number = kInterruptedWriteRange.first + kHalfRangeSize +
-                               (session.loop.GenerateRandom() % kHalfRangeSize);
+    const BlockNumber number = range.first + (session.loop.GenerateRandom() % range.count);
     const Result<Block> block = co_await session.metadata.Read(number);
     if (block && !block->IsPresent()) co_return number;
     if (!block) co_await Sleep(1s);
   }
+}
+
+Task<> ListFileOfPeer(Session& session, std::string node_name, InodeNumber inode) {
+  co_await session.log.WaitForCapacity();
+  const BlockNumber number = co_await FindUnusedRecordNumber(session, /*may_list_losses=*/true);
+  const InterruptedWrites record{
+      std::move(node_name), session.GetTimestamp(), {{inode, std::string(kUnknownPath)}}};
+  Change change(session);
+  change.PutBlock(number, EncodeTagged(record));
+  change.Commit(Visibility::kImmediate);
+  co_await session.loss_index.AnnounceRecord(number);
 }
 
 Task<> RecordRecoveredMarks(Session& session, wal::RecoveredLog log) {
@@ -217,8 +230,13 @@ Task<> RecordRecoveredMarks(Session& session, wal::RecoveredLog log) {
     }
   }
   Change change(session);
-  change.PutBlock(GetRecoveryRecordNumber(log.incarnation), EncodeTagged(record));
+  const BlockNumber number = GetRecoveryRecordNumber(log.incarnation);
+  change.PutBlock(number, EncodeTagged(record));
   co_await session.log.WaitUntilDurable(change.Commit(Visibility::kImmediate));
+  // Each LossIndex reads the list after the recovery, which an unavailable group must not delay.
+  if (!co_await RunWithTimeout(session.metadata.StageRanges({{number, 1}}), kStagingTimeout)) {
+    session.membership.GetScope().Spawn(session.loss_index.AnnounceRecord(number));
+  }
 }
 
 Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,

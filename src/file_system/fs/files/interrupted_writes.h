@@ -12,10 +12,17 @@ inline constexpr std::string_view kUnknownPath = "?";
 // Follows the stored path of a file that has no stored change after its last fsync.
 inline constexpr char kSyncedSuffix = '/';
 
+// Recoveries use the first half of kInterruptedWriteRange, and running nodes the second. Only the
+// records in this prefix can list a file because of its lost writes.
+inline constexpr BlockRange kLossRecordRange{kInterruptedWriteRange.first,
+                                             kInterruptedWriteRange.count / 16 * 9};
+
 // The block that lists the marks in the log of `incarnation`.
 BlockNumber GetRecoveryRecordNumber(Incarnation incarnation);
 // Returns a random absent block for the record of a running node.
-Task<BlockNumber> FindUnusedRecordNumber(Session& session);
+Task<BlockNumber> FindUnusedRecordNumber(Session& session, bool may_list_losses);
+// Lists a file whose writes the crash of another node has dropped.
+Task<> ListFileOfPeer(Session& session, std::string node_name, InodeNumber inode);
 
 // Durably records the marks of a replayed log.
 Task<> RecordRecoveredMarks(Session& session, wal::RecoveredLog log);

@@ -3,6 +3,7 @@
 #include "base/posix_errno.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/change.h"
+#include "fs/files/interrupted_writes.h"
 #include "fs/files/mark_prefetch.h"
 #include "fs/files/sqlite_files.h"
 #include "fs/path_description.h"
@@ -26,13 +27,14 @@ void EraseDrop(WriteLoss& loss) {
   loss.replaced_incarnation = 0;
 }
 
-}  // namespace
-
-bool HasStoredLoss(const cluster::ClusterMap& map, const Inode& inode) {
-  const WriteLoss& loss = inode.write_loss;
-  return loss.has_dropped_writes ||
-         (loss.buffering_incarnation != 0 && !map.IsLive(loss.buffering_incarnation));
+// Whether `inode` lacks `loss`, and no truncation to size 0 has followed its writes.
+bool AffectsContents(const PendingLoss& loss, const Inode& inode) {
+  const Version data_version = loss.data_version.value_or(UINT64_MAX);
+  return inode.emptied_version <= data_version &&
+         !(loss.is_from_crash && inode.write_loss.crash_version >= data_version);
 }
+
+}  // namespace
 
 void LostWrites::AddBufferMark(Change& change, CachedInode& cached, OpenFile& file) {
   ConvertForeignMark(cached);
@@ -100,46 +102,97 @@ void LostWrites::ClearLosses(Inode& inode, InodeNumber number) const {
 
 void LostWrites::RecordLoss(InodeNumber inode, PendingLoss loss) {
   const auto [pending, is_new] = session_.open_files.GetPendingLosses().try_emplace(inode, loss);
+  session_.loss_index.AddFile(inode);
   if (is_new) return session_.membership.GetScope().Spawn(StorePendingLoss(inode));
   // The latest writes decide whether a truncation has followed all of them.
   pending->second.data_version = pending->second.data_version && loss.data_version
                                      ? std::max(pending->second.data_version, loss.data_version)
                                      : UINT64_MAX;
+  pending->second.is_from_crash &= loss.is_from_crash;
   ++pending->second.repetition_count;
 }
 
 void LostWrites::ResumePendingLosses() {
-  for (const auto& [inode, loss] : auto(session_.open_files.GetPendingLosses())) {
-    session_.membership.GetScope().Spawn(StorePendingLoss(inode));
+  cluster::Membership& membership = session_.membership;
+  const Version fence_version =
+      GetFenceVersion(membership.GetMap().nodes.at(membership.GetNodeId()));
+  for (const auto& [id, handle] : session_.open_files.GetHandles()) {
+    if (!handle->has_lost_lock || handle->is_writable) continue;
+    if (handle->failure_version == 0) handle->failure_version = fence_version;
+    if (session_.kernel_cache != nullptr) {
+      session_.kernel_cache->RecordFailedHandle(id, handle->failure_version);
+    }
   }
+  for (auto& [inode, loss] : session_.open_files.GetPendingLosses()) {
+    if (!loss.data_version) {
+      loss.data_version = fence_version;
+      loss.is_from_crash = fence_version != UINT64_MAX;
+    }
+    session_.loss_index.AddFile(inode);
+    membership.GetScope().Spawn(StorePendingLoss(inode));
+  }
+  membership.GetScope().Spawn(StoreCrashReports());
 }
 
 Task<> LostWrites::WaitUntilStored(InodeNumber inode) {
   while (session_.open_files.GetPendingLosses().contains(inode)) co_await loss_stored_.Wait();
 }
 
-Result<> LostWrites::CheckNoLoss(const CachedInode& cached) const {
-  return HasLoss(cached) ? RefuseName(cached.number, "has lost writes") : Result<>();
+bool LostWrites::HasStoredLoss(InodeNumber number, const Inode& inode) const {
+  const Incarnation incarnation = inode.write_loss.buffering_incarnation;
+  return inode.write_loss.has_dropped_writes || HasReportedLoss(inode, number) ||
+         (incarnation != 0 && !session_.membership.GetMap().IsLive(incarnation) &&
+          !HasUnusedMark(inode, number));
 }
 
-Result<> LostWrites::RefuseName(InodeNumber inode, std::string_view reason) const {
+Result<> LostWrites::CheckNoLoss(const CachedInode& cached) const {
+  if (!HasLoss(cached)) return {};
+  return RefuseCall("rename or link", cached.number, "has lost writes");
+}
+
+void LostWrites::RecordRefusal(InodeNumber inode) {
+  session_.open_files.GetRefusedInodes().insert(inode);
+  if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordRefusal(inode, true);
+}
+
+Result<> LostWrites::CheckMayCopy(const CachedInode& cached) {
+  std::set<InodeNumber>& refused_inodes = session_.open_files.GetRefusedInodes();
+  if (!refused_inodes.contains(cached.number)) return {};
+  if (HasLoss(cached)) {
+    return RefuseCall("open", cached.number,
+                      "has lost writes, and this node has refused to rename or link it");
+  }
+  refused_inodes.erase(cached.number);
+  if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordRefusal(cached.number, false);
+  return {};
+}
+
+Result<> LostWrites::RefuseCall(std::string_view operation, InodeNumber inode,
+                                std::string_view reason) const {
   Log(LogLevel::kError,
-      "rename or link refused: path={:?} {}; 'wutong interrupted' lists the file: delete or "
-      "rewrite it, or accept its contents with --release",
-      ConvertToDisplayPath(session_.DescribePath(inode)), reason);
+      "{} refused: path={:?} {}; 'wutong interrupted' lists the file: delete or rewrite it, or "
+      "accept its contents with --release",
+      operation, ConvertToDisplayPath(session_.DescribePath(inode)), reason);
   return MakePosixError(EIO);
 }
 
 bool LostWrites::MayHaveUnreportedLoss(InodeNumber inode) const {
   const std::shared_ptr<CachedInode> cached = session_.inodes.Find(inode);
   return !cached || (session_.locks.GetRights(inode) & lock::kRead) == 0 ||
-         session_.open_files.GetPendingLosses().contains(inode) || HasUnreportedLoss(*cached);
+         session_.open_files.GetPendingLosses().contains(inode) || HasUnreportedLoss(*cached) ||
+         HasReportedLoss(cached->inode, inode);
 }
 
 // The report need not be durable: without it, a later fsync fails too.
 Task<Result<bool>> LostWrites::ReportLoss(InodeNumber inode, const CallStatus* call) {
   co_await WaitUntilStored(inode);
   Result<LockedInode> locked = co_await LockInodeForRead(session_, inode);
+  // The report arrives with the fence for which the lock may have waited.
+  if (locked && HasReportedLoss(locked->GetInode(), inode) && FindNewReport(inode) != nullptr) {
+    locked = LockedInode();
+    RecordReportedLoss(inode);
+    co_return co_await ReportLoss(inode, call);
+  }
   if (!locked && GetPosixErrno(locked.error()) == ESTALE) co_return false;
   if (!locked) co_return std::unexpected(locked.error());
   if (!HasUnreportedLoss(*locked->cached)) co_return false;
@@ -147,8 +200,9 @@ Task<Result<bool>> LostWrites::ReportLoss(InodeNumber inode, const CallStatus* c
   std::string name = locked->GetInode().name;
   locked = LockedInode();
   // SQLite's next user undoes the writes of a failed one, and relies on none that was not synced.
-  // The loss stays unreported for other programs.
-  if (co_await IsLockedBySqlite(session_, inode, parent, std::move(name))) co_return false;
+  // The loss stays unreported for other processes.
+  if (call != nullptr && co_await IsLockedBySqlite(session_, *call, inode, parent, std::move(name)))
+    co_return false;
   co_await session_.log.WaitForCapacity();
   locked = co_await LockInodeForWrite(session_, inode);
   // CheckNotAbandoned would also refuse a former lock holder, which may call fsync(2).
@@ -164,6 +218,7 @@ Task<Result<bool>> LostWrites::ReportLoss(InodeNumber inode, const CallStatus* c
 }
 
 Task<Result<bool>> LostWrites::ReleaseFile(InodeNumber inode) {
+  RecordReportedLoss(inode);
   co_await WaitUntilStored(inode);
   co_await session_.log.WaitForCapacity();
   const LockedInode locked = CO_TRY(co_await LockInodeForWrite(session_, inode));
@@ -184,7 +239,7 @@ bool LostWrites::HasCurrentMark(const CachedInode& cached, const OpenFile& file)
 
 bool LostWrites::HasForeignMark(const Inode& inode, InodeNumber number) const {
   const Incarnation incarnation = inode.write_loss.buffering_incarnation;
-  if (incarnation == 0) return false;
+  if (incarnation == 0 || HasUnusedMark(inode, number)) return false;
   const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(number);
   return !file || !file->buffer_mark.Contains(incarnation);
 }
@@ -194,6 +249,7 @@ bool LostWrites::HasLoss(const CachedInode& cached) const {
   const auto pending = pending_losses.find(cached.number);
   return cached.inode.write_loss.has_dropped_writes ||
          HasForeignMark(cached.inode, cached.number) ||
+         HasReportedLoss(cached.inode, cached.number) ||
          (pending != pending_losses.end() && AffectsContents(pending->second, cached.inode));
 }
 
@@ -203,11 +259,70 @@ bool LostWrites::HasUnreportedLoss(const CachedInode& cached) const {
          (!loss.is_buffer_reported && HasForeignMark(cached.inode, cached.number));
 }
 
-bool LostWrites::AffectsContents(const PendingLoss& loss, const Inode& inode) const {
-  const cluster::Membership& membership = session_.membership;
-  const uint64_t fence_tick = membership.GetMap().nodes.at(membership.GetNodeId()).fence_tick;
-  const Version fence_version = fence_tick == 0 ? UINT64_MAX : GetFirstVersion(fence_tick + 1) - 1;
-  return inode.emptied_version <= loss.data_version.value_or(fence_version);
+bool LostWrites::HasUnusedMark(const Inode& inode, InodeNumber number) const {
+  return session_.crash_reports.GetUnusedMarks().contains(
+      {number, inode.write_loss.buffering_incarnation});
+}
+
+bool LostWrites::HasReportedLoss(const Inode& inode, InodeNumber number) const {
+  const CrashReports::Loss* const loss = session_.crash_reports.FindLoss(number);
+  return loss != nullptr &&
+         AffectsContents({.data_version = loss->fence_version, .is_from_crash = true}, inode);
+}
+
+const CrashReports::Loss* LostWrites::FindNewReport(InodeNumber inode) const {
+  const CrashReports::Loss* const loss = session_.crash_reports.FindLoss(inode);
+  const auto version = report_versions_.find(inode);
+  const bool is_recorded = loss != nullptr && version != report_versions_.end() &&
+                           version->second >= loss->fence_version;
+  return is_recorded ? nullptr : loss;
+}
+
+void LostWrites::RecordReportedLoss(InodeNumber inode) {
+  const CrashReports::Loss* const loss = FindNewReport(inode);
+  if (loss == nullptr) return;
+  report_versions_[inode] = loss->fence_version;
+  RecordLoss(inode, {.data_version = loss->fence_version,
+                     .is_from_crash = true,
+                     .node_name = session_.membership.GetMap().nodes.at(loss->node).name});
+}
+
+// The map keeps a report only until the next fence of its node.
+Task<> LostWrites::StoreCrashReports() {
+  cluster::Membership& membership = session_.membership;
+  const auto is_master = [&membership](InodeNumber inode) {
+    return membership.GetMap().groups[GetGroupId(inode)].GetPrimary() == membership.GetNodeId();
+  };
+  for (std::set<CrashReports::Mark> removed_marks;;) {
+    const Epoch epoch = membership.GetMap().epoch;
+    for (const auto& [inode, loss] : session_.crash_reports.GetLosses()) {
+      if (is_master(inode)) RecordReportedLoss(inode);
+    }
+    const std::set<CrashReports::Mark>& marks = session_.crash_reports.GetUnusedMarks();
+    std::erase_if(removed_marks, [&marks](const auto& mark) { return !marks.contains(mark); });
+    for (const CrashReports::Mark& mark : marks) {
+      if (is_master(mark.first) && removed_marks.insert(mark).second) {
+        membership.GetScope().Spawn(RemoveUnusedMark(mark));
+      }
+    }
+    while (membership.GetMap().epoch == epoch) co_await membership.GetChangeCondition().Wait();
+  }
+}
+
+Task<> LostWrites::RemoveUnusedMark(CrashReports::Mark mark) {
+  const auto [inode, incarnation] = mark;
+  co_await session_.log.WaitForCapacity();
+  const Result<LockedInode> locked = co_await LockInodeForWrite(session_, inode);
+  if (!locked) co_return;
+  WriteLoss& loss = locked->GetInode().write_loss;
+  if (loss.buffering_incarnation == incarnation) {
+    EraseMark(loss);
+  } else if (loss.replaced_incarnation == incarnation) {
+    EraseDrop(loss);
+  } else {
+    co_return;
+  }
+  LogInode(session_, *locked->cached, Visibility::kImmediate);
 }
 
 void LostWrites::ConvertForeignMark(CachedInode& cached) const {
@@ -238,7 +353,12 @@ Task<> LostWrites::StorePendingLoss(InodeNumber inode) {
     const bool was_listed =
         loss.has_dropped_writes && !(file && file->buffer_mark.Contains(loss.replaced_incarnation));
     loss.replaced_incarnation = 0;
-    if (!was_listed && !pending.is_listed) session_.write_marks.ListFile(inode);
+    if (!was_listed && !pending.node_name.empty()) {
+      session_.membership.GetScope().Spawn(ListFileOfPeer(session_, pending.node_name, inode));
+    } else if (!was_listed && !pending.is_listed) {
+      session_.write_marks.ListFile(inode);
+    }
+    if (pending.is_from_crash) loss.crash_version = pending.data_version.value_or(0);
     loss.has_dropped_writes = true;
     loss.is_drop_reported = false;
     co_await session_.log.WaitUntilDurable(

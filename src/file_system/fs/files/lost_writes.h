@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/files/crash_reports.h"
 #include "fs/files/open_file_table.h"
 
 namespace wutong::fs {
@@ -8,15 +9,13 @@ struct CachedInode;
 struct Session;
 class Change;
 
-// Whether `inode`, as it was read without a lock, shows lost writes.
-bool HasStoredLoss(const cluster::ClusterMap& map, const Inode& inode);
-
 // Keeps the loss of accepted writes in the file's inode. See docs/write-back.md#lost-writes.
 //
 // A node gives the inode a durable *buffer mark* before it acknowledges a write that it has only
 // buffered, and removes the mark with the commit that empties the buffer, at the latest when it
 // releases X. So a node that finds the mark of another process knows that this buffer is gone,
-// without any step by a recoverer or by the writer's node.
+// without any step by a recoverer or by the writer's node. What only the watchdog of a crashed
+// node knows arrives in the map; see crash_reports.h.
 class LostWrites {
  public:
   struct MarkUnpinner {
@@ -42,14 +41,21 @@ class LostWrites {
 
   // This node has dropped writes to the file. Stores that in the background.
   void RecordLoss(InodeNumber inode, PendingLoss loss);
-  // Stores the losses that an earlier incarnation or process has recorded.
+  // Stores the losses that an earlier incarnation or process has recorded, and from then on the
+  // CrashReports on the files of which this node is the lock master.
   void ResumePendingLosses();
   Task<> WaitUntilStored(InodeNumber inode);
 
+  // Whether `inode`, as it was read without a lock, has lost writes.
+  bool HasStoredLoss(InodeNumber number, const Inode& inode) const;
   // For rename and link: fails with EIO if the file has lost writes.
   Result<> CheckNoLoss(const CachedInode& cached) const;
-  // Logs that `inode` gets no new name because it `reason`, and fails with EIO.
-  Result<> RefuseName(InodeNumber inode, std::string_view reason) const;
+  // A rename or link has failed for the file. Many programs then copy it instead.
+  void RecordRefusal(InodeNumber inode);
+  // For a read-only open: fails with EIO after RecordRefusal, while the file has lost writes.
+  Result<> CheckMayCopy(const CachedInode& cached);
+  // Logs that `operation` fails because `inode` `reason`, and fails with EIO.
+  Result<> RefuseCall(std::string_view operation, InodeNumber inode, std::string_view reason) const;
   // False if the cached inode shows that ReportLoss would return false.
   bool MayHaveUnreportedLoss(InodeNumber inode) const;
   // For fsync(2), which must fail if this returns true: the file has a loss that no fsync has
@@ -64,14 +70,21 @@ class LostWrites {
   bool HasForeignMark(const Inode& inode, InodeNumber number) const;
   bool HasLoss(const CachedInode& cached) const;
   bool HasUnreportedLoss(const CachedInode& cached) const;
-  // Whether no truncation to size 0 has followed the writes of `loss`.
-  bool AffectsContents(const PendingLoss& loss, const Inode& inode) const;
+  bool HasUnusedMark(const Inode& inode, InodeNumber number) const;
+  // Whether the map has a loss of the file that `inode` does not show yet.
+  bool HasReportedLoss(const Inode& inode, InodeNumber number) const;
+  // Returns the loss that the map has of the file, unless this incarnation has recorded it.
+  const CrashReports::Loss* FindNewReport(InodeNumber inode) const;
+  void RecordReportedLoss(InodeNumber inode);
+  Task<> StoreCrashReports();
+  Task<> RemoveUnusedMark(CrashReports::Mark mark);
   // Replaces a foreign mark by the loss that it stands for.
   void ConvertForeignMark(CachedInode& cached) const;
   Task<> StorePendingLoss(InodeNumber inode);
 
   Session& session_;
   Condition loss_stored_;
+  std::map<InodeNumber, Version> report_versions_;  // Of the calls of RecordReportedLoss.
 };
 
 }  // namespace wutong::fs

@@ -62,10 +62,13 @@ struct BufferMark {
 
 // A loss of writes that the file's inode does not show yet.
 struct PendingLoss {
-  // The writes followed this `data_version`. Unset if they belong to the node's crashed process.
+  // The writes followed this `data_version`. Unset from the node's crash until it has joined.
   std::optional<Version> data_version;
   bool is_listed = false;  // As interrupted.
   uint64_t repetition_count = 0;
+  // `data_version` is that of a fence. Several nodes can store such a loss, which counts once.
+  bool is_from_crash = false;
+  std::string node_name;  // Of the crashed node, if the loss is from the map.
 };
 
 struct Handle;
@@ -85,10 +88,10 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   bool HasVolatileChanges() const {
     return !buffer.IsEmpty() || pending_create || pending_truncation || has_lost_log;
   }
-  bool NeedsFlush() const {
-    return HasVolatileChanges() || !buffer_mark.incarnations.empty() ||
-           !unflushed_blocks.IsEmpty() || unflushed_name;
+  bool HasUnflushedChanges() const {
+    return HasVolatileChanges() || !unflushed_blocks.IsEmpty() || unflushed_name;
   }
+  bool NeedsFlush() const { return HasUnflushedChanges() || !buffer_mark.incarnations.empty(); }
   void FailWritableHandles(int posix_errno, bool drops_changes = true) {
     ++failure_count;
     last_errno = posix_errno;
@@ -192,6 +195,7 @@ struct Handle {
   std::unique_ptr<ListingCursor> cursor;
   bool has_lost_lock = false;      // It held a file lock when the node was fenced.
   bool has_refused_write = false;  // A crash has failed it, and it has lost a write since.
+  Version failure_version = 0;     // Of the fence of that crash, once the node has joined.
   Readahead readahead;
 };
 
@@ -205,13 +209,6 @@ struct InterruptionBacklog {
   // them.
   std::set<InodeNumber> resumed_inodes;
   Incarnation crashed_incarnation = 0;
-};
-
-// The files whose writers a crash of this node has failed. See crashed_files.h.
-struct CrashedFiles {
-  std::map<InodeNumber, std::set<InodeNumber>> ancestors_by_file;
-  size_t unlocated_count = 0;   // Of the files whose ancestors this incarnation is reading.
-  TimePoint location_deadline;  // No rename waits for them after it.
 };
 
 class OpenFileTable {
@@ -246,15 +243,16 @@ class OpenFileTable {
   InterruptionBacklog& GetInterruptionBacklog() { return interruption_backlog_; }
   std::map<InodeNumber, PendingLoss>& GetPendingLosses() { return pending_losses_; }
   const std::map<InodeNumber, PendingLoss>& GetPendingLosses() const { return pending_losses_; }
-  CrashedFiles& GetCrashedFiles() { return crashed_files_; }
-  const CrashedFiles& GetCrashedFiles() const { return crashed_files_; }
+  // See LostWrites::RecordRefusal.
+  std::set<InodeNumber>& GetRefusedInodes() { return refused_inodes_; }
+  const std::set<InodeNumber>& GetRefusedInodes() const { return refused_inodes_; }
 
  private:
   const size_t max_handle_count_;
   ListingMemory listing_memory_;
   InterruptionBacklog interruption_backlog_;
   std::map<InodeNumber, PendingLoss> pending_losses_;
-  CrashedFiles crashed_files_;
+  std::set<InodeNumber> refused_inodes_;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::map<InodeNumber, std::shared_ptr<OpenFile>> files_;
   std::map<InodeNumber, TimePoint> change_times_;  // Of each file's latest change.

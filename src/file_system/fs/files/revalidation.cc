@@ -1,7 +1,6 @@
 #include "fs/files/revalidation.h"
 
 #include "fs/caching/inode_locks.h"
-#include "fs/files/crashed_files.h"
 #include "fs/files/running_programs.h"
 #include "fs/inode_update.h"
 #include "fs/names/creation.h"
@@ -72,7 +71,6 @@ Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file,
 
 Task<> RevalidateOpenFiles(Session& session) {
   session.lost_writes.ResumePendingLosses();
-  LocateCrashedFiles(session);
   const auto completed = std::make_shared<Condition>();
   const std::vector<std::shared_ptr<OpenFile>> files = session.open_files.ListFiles();
   for (size_t count = 0; const std::shared_ptr<OpenFile>& file : files) {

@@ -11,10 +11,11 @@ namespace {
 constexpr uint64_t kFirstLockByte = kGiB;
 constexpr uint64_t kLockByteCount = 512;
 
-bool HasSqliteLock(const Session& session, InodeNumber number) {
-  if (!session.file_locks.IsInUse(number)) return false;
-  const auto is_sqlite_lock = [](const file_lock::SavedLocks::Lock& lock) {
-    return lock.range.first >= kFirstLockByte && lock.range.last < kFirstLockByte + kLockByteCount;
+bool HasSqliteLock(const Session& session, const CallStatus& call, InodeNumber number) {
+  if (!call.is_of_process || !session.file_locks.IsInUse(number)) return false;
+  const auto is_sqlite_lock = [&call](const file_lock::SavedLocks::Lock& lock) {
+    return lock.range.first >= kFirstLockByte &&
+           lock.range.last < kFirstLockByte + kLockByteCount && call.is_of_process(lock.pid);
   };
   return std::ranges::any_of(session.file_locks.SaveLocks(), [&](const auto& file) {
     return file.inode == number && std::ranges::any_of(file.locks, is_sqlite_lock);
@@ -23,13 +24,13 @@ bool HasSqliteLock(const Session& session, InodeNumber number) {
 
 }  // namespace
 
-Task<bool> IsLockedBySqlite(Session& session, InodeNumber number, InodeNumber parent,
-                            std::string name) {
-  if (HasSqliteLock(session, number)) co_return true;
+Task<bool> IsLockedBySqlite(Session& session, const CallStatus& call, InodeNumber number,
+                            InodeNumber parent, std::string name) {
+  if (HasSqliteLock(session, call, number)) co_return true;
   if (parent == 0 || !(name.ends_with("-journal") || name.ends_with("-wal"))) co_return false;
   name.resize(name.rfind('-'));
   const Result<Entry> database = co_await LookUpName(session, parent, name);
-  co_return database&& HasSqliteLock(session, database->attributes.inode);
+  co_return database&& HasSqliteLock(session, call, database->attributes.inode);
 }
 
 }  // namespace wutong::fs

@@ -123,7 +123,12 @@ Task<> WriteMarks::WaitForRecordSpace() {
 
 Task<> WriteMarks::StoreRecord(bool counts_only) {
   co_await session_.log.WaitForCapacity();
-  const BlockNumber number = co_await FindUnusedRecordNumber(session_);
+  // Only a failure, or ListFile, leaves the backlog without a version.
+  const auto may_list_losses = [this] { return backlog_.max_data_version == UINT64_MAX; };
+  BlockNumber number = co_await FindUnusedRecordNumber(session_, may_list_losses());
+  if (may_list_losses() && number >= kLossRecordRange.GetEnd()) {
+    number = co_await FindUnusedRecordNumber(session_, /*may_list_losses=*/true);
+  }
   const cluster::Membership& membership = session_.membership;
   InterruptedWrites record{membership.GetMap().nodes.at(membership.GetNodeId()).name,
                            session_.GetTimestamp()};
@@ -150,6 +155,9 @@ Task<> WriteMarks::StoreRecord(bool counts_only) {
   change.PutBlock(number, image);
   overfull_record_bytes_ += kRecordOverheadBytes + image.size();
   co_await session_.log.WaitUntilDurable(change.Commit(Visibility::kImmediate));
+  if (number < kLossRecordRange.GetEnd()) {
+    session_.membership.GetScope().Spawn(session_.loss_index.AnnounceRecord(number));
+  }
 
   for (const auto& [inode, path] : record.paths) {
     backlog_.unrecorded_paths.erase(inode);

@@ -7,7 +7,6 @@
 
 #include "fs/access_checks.h"
 #include "fs/caching/lock_tags.h"
-#include "fs/files/crashed_files.h"
 #include "fs/names/ancestors.h"
 #include "fs/names/directory_times.h"
 #include "fs/names/name_locks.h"
@@ -53,14 +52,16 @@ Task<Result<TreeLock>> LockTree(Session& session, const RenameRequest& request) 
   co_return tree;
 }
 
-// Returns one of `moved` that still needs CheckNoLossInDirectory and adds it to `checked`, or 0.
+// Returns one of `moved` that still needs LossIndex::CheckDirectory and adds it to `checked`, or 0.
 InodeNumber SelectUncheckedDirectory(const Session& session,
                                      std::array<const CachedInode*, 2> moved,
                                      std::set<InodeNumber>& checked) {
-  if (session.open_files.GetCrashedFiles().ancestors_by_file.empty()) return 0;
   for (const CachedInode* cached : moved) {
-    if (cached != nullptr && cached->inode.IsDirectory() && checked.insert(cached->number).second)
+    if (cached != nullptr && cached->inode.IsDirectory() &&
+        !session.loss_index.IsKnownToHaveNoLoss(cached->number) &&
+        checked.insert(cached->number).second) {
       return cached->number;
+    }
   }
   return 0;
 }
@@ -146,7 +147,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     if (const InodeNumber directory = SelectUncheckedDirectory(
             session, {source, is_exchange ? target : nullptr}, checked_directories)) {
       names.Unlock();
-      CO_TRY(co_await CheckNoLossInDirectory(session, directory));
+      CO_TRY(co_await session.loss_index.CheckDirectory(directory));
       continue;
     }
 

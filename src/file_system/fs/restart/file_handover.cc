@@ -83,6 +83,7 @@ void RestoreFile(OpenFileTable& table, const SavedFile& saved) {
     handle.has_lost_lock = saved_handle.has_lost_lock;
     handle.failure_count = saved_handle.failure_count;
     handle.reported_drop_number = saved_handle.reported_drop_number;
+    handle.failure_version = saved_handle.failure_version;
     if (saved_handle.has_program_lock) handle.file->program_handles.insert(saved_handle.id);
   }
   OpenFile& file = *table.FindFile(saved.inode);
@@ -178,15 +179,14 @@ SavedFiles FileHandover::SaveFiles() const {
       .locks = session_.file_locks.SaveLocks(),
       .marking_incarnations = session_.open_files.GetInterruptionBacklog().marking_incarnations,
       .lists_all_unflushed_blocks = true,
-      .pending_losses = table.GetPendingLosses()};
-  for (const auto& [inode, ancestors] : table.GetCrashedFiles().ancestors_by_file)
-    saved.crashed_inodes.insert(inode);
+      .pending_losses = table.GetPendingLosses(),
+      .refused_inodes = table.GetRefusedInodes()};
   std::map<InodeNumber, std::vector<SavedHandle>> handles;
   for (const auto& [id, handle] : table.GetHandles()) {
-    handles[handle->file->inode].emplace_back(id, handle->is_writable, handle->is_directory,
-                                              handle->has_lost_lock,
-                                              handle->file->program_handles.contains(id),
-                                              handle->failure_count, handle->reported_drop_number);
+    handles[handle->file->inode].emplace_back(
+        id, handle->is_writable, handle->is_directory, handle->has_lost_lock,
+        handle->file->program_handles.contains(id), handle->failure_count,
+        handle->reported_drop_number, handle->failure_version);
   }
   for (const std::shared_ptr<OpenFile>& file : table.ListFiles()) {
     CHECK(IsFlushed(*file));
@@ -285,8 +285,7 @@ void RestoreOpenFiles(OpenFileTable& table, const SavedFiles& saved) {
     }
   }
   if (saved.pending_losses) table.GetPendingLosses() = *saved.pending_losses;
-  for (const InodeNumber inode : saved.crashed_inodes)
-    table.GetCrashedFiles().ancestors_by_file[inode] = {};
+  table.GetRefusedInodes() = saved.refused_inodes;
   InterruptionBacklog& backlog = table.GetInterruptionBacklog();
   backlog.marking_incarnations = saved.marking_incarnations;
   backlog.crashed_incarnation = saved.crashed_incarnation;

@@ -8,6 +8,8 @@ namespace wutong::fs {
 
 // The fields have the meanings of those of Handle and OpenFile.
 struct SavedHandle {
+  static constexpr size_t kBaseFieldCount = 7;
+
   HandleId id = 0;
   bool is_writable = false;
   bool is_directory = false;
@@ -15,6 +17,7 @@ struct SavedHandle {
   bool has_program_lock = false;
   uint64_t failure_count = 0;
   uint64_t reported_drop_number = 0;
+  Version failure_version = 0;
 };
 
 struct SavedFile {
@@ -48,7 +51,7 @@ struct SavedFiles {
   std::optional<std::map<InodeNumber, PendingLoss>> pending_losses;
   Incarnation crashed_incarnation =
       0;  // The last one of a process that has crashed, if it is known.
-  std::set<InodeNumber> crashed_inodes;  // See CrashedFiles.
+  std::set<InodeNumber> refused_inodes;
 };
 
 }  // namespace wutong::fs

@@ -401,6 +401,9 @@ Task<Result<>> FileHandlers::HandleSync(Request& request) {
   const fs::HandleId handle = request.arguments.ReadStruct<fuse_fsync_in>().fh;
   const HandleTable::FileCall file = handles_.BeginCall(handle);
   handles_.MirrorWriterState(handle);
+  request.status.is_of_process = [this, pid = request.header.pid](uint32_t process_id) {
+    return context_.processes.IsThreadOfProcess(pid, process_id);
+  };
   CO_TRY(
       co_await FlushFile(*file, "fsync", context_.file_system.SyncFile(handle, &request.status)));
   request.SendReply();

@@ -103,6 +103,12 @@ void HandleTable::MirrorFlushState(fs::InodeNumber inode) {
   } else {
     flushed_files.EraseRecord(inode);
   }
+  SharedTable<FlushedFileRecord>& unused_marks = context_.state.crash_state.unused_marks;
+  if (context_.file_system.HasUnusedMark(inode)) {
+    unused_marks.StoreRecord({inode});
+  } else {
+    unused_marks.EraseRecord(inode);
+  }
 }
 
 void HandleTable::RecordVolatileState(fs::HandleId handle) {

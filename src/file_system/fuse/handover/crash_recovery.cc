@@ -98,7 +98,6 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
                             const std::set<fs::InodeNumber>& lost_inodes) {
   const std::set<fs::InodeNumber> resumable_inodes = ListResumableFiles(memory);
   std::map<fs::InodeNumber, fs::SavedFile> files;
-  std::set<fs::InodeNumber> failed_inodes;
   std::set<fs::InodeNumber> changed_inodes;  // Includes the directories of created files.
   for (const HandleRecord& handle : ListKernelHandles(memory, unanswered_uniques)) {
     const bool is_failed_writer = handle.needs_flush && (!resumable_inodes.contains(handle.inode) ||
@@ -108,20 +107,20 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
          .is_writable = handle.needs_flush && !is_failed_writer,
          .is_directory = handle.is_directory,
          .has_lost_lock = is_failed_writer || handle.has_volatile_state,
-         .has_program_lock = handle.is_program});
+         .has_program_lock = handle.is_program,
+         .failure_version = handle.failure_version});
     if (!is_failed_writer) continue;
-    failed_inodes.insert(handle.inode);
     changed_inodes.insert({handle.inode, handle.directory});
   }
   fs::SavedFiles saved{.last_handle_id = memory.last_handle,
                        .crashed_incarnation = memory.incarnation};
   saved.pending_losses.emplace();
   for (const fs::InodeNumber inode : lost_inodes) (*saved.pending_losses)[inode] = {};
-  saved.crashed_inodes = lost_inodes;
-  saved.crashed_inodes.merge(failed_inodes);
-  for (const CrashedFileRecord& file : memory.crashed_files.ListRecords()) {
-    saved.crashed_inodes.insert(file.key);
-    if (file.has_pending_loss) (*saved.pending_losses)[file.key] = {};
+  for (const LostFileRecord& file : memory.pending_losses.ListRecords()) {
+    (*saved.pending_losses)[file.key] = {};
+  }
+  for (const LostFileRecord& file : memory.refused_files.ListRecords()) {
+    saved.refused_inodes.insert(file.key);
   }
   for (auto& [inode, file] : files) {
     file.inode = inode;
@@ -139,14 +138,31 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
 }
 
 void MirrorCrashedFiles(HandlerContext& context) {
-  for (const auto& [inode, has_pending_loss] : context.file_system.ListCrashedFiles()) {
-    context.state.crash_state.crashed_files.StoreRecord({inode, has_pending_loss});
+  CrashState& state = context.state.crash_state;
+  for (const fs::InodeNumber inode : context.file_system.ListPendingLosses()) {
+    state.pending_losses.StoreRecord({inode});
+  }
+  for (const fs::InodeNumber inode : context.file_system.ListRefusedFiles()) {
+    state.refused_files.StoreRecord({inode});
   }
 }
 
 void RequestDispatcher::RecordStoredLoss(fs::InodeNumber inode) {
-  CrashedFileRecord* const record = context_.state.crash_state.crashed_files.FindRecord(inode);
-  if (record != nullptr) record->has_pending_loss = false;
+  context_.state.crash_state.pending_losses.EraseRecord(inode);
+}
+
+void RequestDispatcher::RecordRefusal(fs::InodeNumber inode, bool is_refused) {
+  SharedTable<LostFileRecord>& files = context_.state.crash_state.refused_files;
+  if (is_refused) {
+    files.StoreRecord({inode});
+  } else {
+    files.EraseRecord(inode);
+  }
+}
+
+void RequestDispatcher::RecordFailedHandle(fs::HandleId handle, Version failure_version) {
+  HandleRecord* const record = context_.state.crash_state.handles.FindRecord(handle);
+  if (record != nullptr) record->failure_version = failure_version;
 }
 
 bool MayFollowUnknownLookup(HandlerContext& context, const Request& request) {

@@ -49,21 +49,22 @@ struct HandleRecord {
   bool was_writer_killed = false;
   uint64_t last_writer = 0;         // 0 if it is unknown.
   bool has_volatile_state = false;  // A file lock, or the offsets of a 32-bit listing.
+  Version failure_version = 0;      // See KernelCache::RecordFailedHandle.
 };
 
-// A file for which FileSystem::HasOnlyFlushedWriters holds. Erased before the reply to a write.
+// A file for which FileSystem::HasOnlyFlushedWriters or HasUnusedMark holds. Erased before the
+// reply to a write.
 struct FlushedFileRecord {
   static constexpr size_t kCapacity = size_t{1} << 16;
 
   fs::InodeNumber key = 0;
 };
 
-// A file of FileSystem::ListCrashedFiles.
-struct CrashedFileRecord {
+// A file of FileSystem::ListPendingLosses or ListRefusedFiles.
+struct LostFileRecord {
   static constexpr size_t kCapacity = size_t{1} << 20;
 
   fs::InodeNumber key = 0;
-  bool has_pending_loss = false;
 };
 
 // A node of NodeIdTable.
@@ -119,8 +120,8 @@ struct PageWaitRecord {
 struct CrashMemory {
   bool IsUsable() const {
     return is_complete && !requests.has_overflowed && !handles.has_overflowed &&
-           !crashed_files.has_overflowed && !nodes.has_overflowed &&
-           !shared_memory_files.has_overflowed && !holders.has_overflowed;
+           !pending_losses.has_overflowed && !refused_files.has_overflowed &&
+           !nodes.has_overflowed && !shared_memory_files.has_overflowed && !holders.has_overflowed;
   }
 
   // False until the tables have the state of the node's previous process, and once the mount must
@@ -133,7 +134,9 @@ struct CrashMemory {
   SharedSlots<RequestRecord> requests;
   SharedSlots<HandleRecord> handles;
   SharedSlots<FlushedFileRecord> flushed_files;  // A missing record only fails the file's writers.
-  SharedSlots<CrashedFileRecord> crashed_files;
+  SharedSlots<FlushedFileRecord> unused_marks;   // A missing record only makes the mark a loss.
+  SharedSlots<LostFileRecord> pending_losses;
+  SharedSlots<LostFileRecord> refused_files;
   SharedSlots<NodeRecord> nodes;
   SharedSlots<SharedMemoryRecord> shared_memory_files;
   SharedSlots<HolderRecord> holders;
@@ -148,7 +151,9 @@ struct CrashState {
             SharedTable(memory->requests),
             SharedTable(memory->handles),
             SharedTable(memory->flushed_files),
-            SharedTable(memory->crashed_files),
+            SharedTable(memory->unused_marks),
+            SharedTable(memory->pending_losses),
+            SharedTable(memory->refused_files),
             SharedTable(memory->nodes),
             SharedTable(memory->shared_memory_files),
             SharedTable(memory->holders),
@@ -159,7 +164,9 @@ struct CrashState {
   SharedTable<RequestRecord> requests;
   SharedTable<HandleRecord> handles;
   SharedTable<FlushedFileRecord> flushed_files;
-  SharedTable<CrashedFileRecord> crashed_files;
+  SharedTable<FlushedFileRecord> unused_marks;
+  SharedTable<LostFileRecord> pending_losses;
+  SharedTable<LostFileRecord> refused_files;
   SharedTable<NodeRecord> nodes;
   SharedTable<SharedMemoryRecord> shared_memory_files;
   SharedTable<HolderRecord> holders;

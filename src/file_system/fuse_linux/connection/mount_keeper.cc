@@ -5,8 +5,10 @@
 
 #include <csignal>
 
+#include "cluster/map/fence_record.h"
 #include "fuse/handover/crash_recovery.h"
 #include "fuse/handover/request_drain.h"
+#include "fuse_linux/connection/exit_confirmation.h"
 #include "fuse_linux/connection/keeper_protocol.h"
 #include "fuse_linux/connection/page_dropper.h"
 #include "fuse_linux/connection/worker_pool.h"
@@ -80,6 +82,11 @@ struct PageDrop {
   std::atomic<bool> is_replaced = false;
 };
 
+// The reporter may have exited, or may read only after the pages have been dropped.
+void SendReports(int file_socket, std::span<const FileReport> reports) {
+  send(file_socket, reports.data(), reports.size_bytes(), MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
 }  // namespace
 
 MountKeeper::MountKeeper(const CrashMemory& memory, CrashSettings settings, pid_t node_pid,
@@ -113,12 +120,28 @@ void MountKeeper::AddRecordedRequest(const RequestRecord& record) {
   AnswerRequest(message, ECONNABORTED);
 }
 
+void MountKeeper::RecordLoss(fs::InodeNumber inode) {
+  if (lost_inodes_.insert(inode).second &&
+      lost_inodes_.size() <= cluster::ReportedFiles::kMaxInodeCount) {
+    SendReports(descriptors_.file_socket, {{{.inode = inode, .has_lost_writes = 1}}});
+  }
+}
+
+void MountKeeper::ReportUnusedMarks() const {
+  std::vector<FileReport> reports;
+  for (const FlushedFileRecord& file : memory_.unused_marks.ListRecords()) {
+    if (reports.size() == cluster::ReportedFiles::kMaxInodeCount) break;
+    if (!lost_inodes_.contains(file.key)) reports.push_back({.inode = file.key});
+  }
+  SendReports(descriptors_.file_socket, reports);
+}
+
 void MountKeeper::AddRequest(HeldRequest request) {
   const DeviceMessage& message = request.message;
   // The next process numbers its own markers.
   if (message.header.opcode == FUSE_NOTIFY_REPLY) return;
   if (message.header.opcode == FUSE_WRITE && message.header.nodeid < kFirstSentinelNode) {
-    lost_inodes_.insert(message.header.nodeid);
+    RecordLoss(message.header.nodeid);
   }
   // The kernel would report an error to any later user of the file. Its writable handles fail.
   if (IsWriteBack(message) && message.header.nodeid < kFirstSentinelNode) {

@@ -17,7 +17,8 @@ class MountKeeper {
     int node_device = -1;  // Only it can answer the requests that the node has read.
     int notification_device = -1;
     int node_pidfd = -1;
-    int listener = -1;  // See keeper_protocol.h.
+    int listener = -1;     // See keeper_protocol.h.
+    int file_socket = -1;  // See FileReport.
     SavedWatchdog watchdog;
   };
 
@@ -31,6 +32,8 @@ class MountKeeper {
   void ReadRequests();
   // Drops each page of `nodes` that has data. The others stay locked until their READ is answered.
   bool DropPages(std::vector<FuseNodeId> nodes);
+  // Call it after DropPages. The files with lost writes are reported as they become known.
+  void ReportUnusedMarks() const;
   // Succeeds once the next process has the connection.
   bool WaitForSuccessor();
   // Fails the held and the queued requests with ENOTCONN.
@@ -43,6 +46,7 @@ class MountKeeper {
   };
 
   void AddRecordedRequest(const RequestRecord& record);
+  void RecordLoss(fs::InodeNumber inode);
   // Answers or holds it.
   void AddRequest(HeldRequest request);
   // Whether the `handle` of a request on `inode` could write, and fails in the next process.

@@ -38,6 +38,7 @@ constexpr int kRecordLockDescriptor = kExitStateDescriptor + 1;
 constexpr int kAborterPipeDescriptor = kRecordLockDescriptor + 1;
 constexpr int kCrashStateDescriptor = kAborterPipeDescriptor + 1;
 constexpr int kListenerDescriptor = kCrashStateDescriptor + 1;
+constexpr int kFileSocketDescriptor = kListenerDescriptor + 1;
 
 // The node can renew its lease and fill pages before it sets the new deadline.
 constexpr Duration kPageDropInterval = 500ms;
@@ -48,6 +49,7 @@ constexpr int kNodeExitSignal = SIGUSR1;
 // A node has one connected mount at a time.
 std::atomic<const Watchdog*> current_watchdog = nullptr;
 int process_exit_socket = -1;
+int process_file_socket = -1;
 // In the watchdog process.
 std::atomic<bool> has_node_exited = false;
 
@@ -128,11 +130,13 @@ struct NodeExitHandler {
                                             device_fd,
                                             node_pidfd.Get(),
                                             kListenerDescriptor,
+                                            kFileSocketDescriptor,
                                             {0, kExitStateDescriptor, kAborterPipeDescriptor}});
     if (!keeper->WaitForNodeExit()) return false;
     is_invalidated =
         !invalidates || InvalidateAfterNodeExit(*table, device, [this] { keeper->ReadRequests(); });
     if (!keeper->DropPages(open_files->ListGrants())) return false;
+    keeper->ReportUnusedMarks();
     if (*is_invalidated) ConfirmInvalidation(kExitSocketDescriptor);
     dup2(STDIN_FILENO, kExitSocketDescriptor);  // The report waits for this close.
     Log(LogLevel::kInfo, "the node has crashed; calls on its mount wait up to {} ms for its start",
@@ -217,7 +221,10 @@ Result<> RunWatchdog() {
   return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot read the watchdog's timer");
 }
 
-void Watchdog::SetExitSocket(int exit_socket) { process_exit_socket = exit_socket; }
+void Watchdog::SetExitSocket(int exit_socket, int file_socket) {
+  process_exit_socket = exit_socket;
+  process_file_socket = file_socket;
+}
 
 Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::string& mount_device,
                                                   const SavedWatchdog* predecessor) {
@@ -282,6 +289,7 @@ Result<> Watchdog::StartProcess() {
   for (const auto* descriptor : {&aborter_pipe_, &crash_state_.descriptor, &listener_}) {
     descriptors.push_back((*descriptor ? *descriptor : null_device).Get());
   }
+  descriptors.push_back(process_file_socket);
   pid_ = TRY(host::StartChildProcess({.arguments = {GetOwnProcessPath("exe"), kWatchdogCommand},
                                       .descriptors = std::move(descriptors),
                                       .dies_with_parent = true}));

@@ -28,8 +28,9 @@ Result<> RunWatchdog();
 // ConfirmInvalidation and exits. With a usable crash state, it runs a MountKeeper instead.
 class Watchdog {
  public:
-  // The argument of ConfirmInvalidation, for all watchdogs of this process. Set it before Start.
-  static void SetExitSocket(int exit_socket);
+  // The argument of ConfirmInvalidation and the stream of FileReports, for all watchdogs of this
+  // process. Set them before Start.
+  static void SetExitSocket(int exit_socket, int file_socket);
   // Creates the timers and tables. Without a `predecessor`, LaunchProcess starts an aborter for
   // `mount_device`. With one, takes its descriptors, and LaunchProcess ends its process.
   static Result<std::unique_ptr<Watchdog>> Start(int device_fd, const std::string& mount_device,
