@@ -204,6 +204,32 @@ def test_slow_writer_before_fault(calls, final_sizes, is_listed, expected_kinds)
     assert list_kinds(operations, [Fault("kill", [0], 10, 20)]) == expected_kinds
 
 
+@pytest.mark.parametrize("final_size, is_closed, fsync_error, link_error, is_accepted", [
+    (50, False, "EIO", "EIO", True), (50, False, None, "EIO", False),
+    (50, False, "EIO", None, False), (100, False, None, None, True),
+    (100, True, None, None, True), (100, True, None, "EIO", False)])
+def test_lost_write_must_fail_and_closed_file_must_not(final_size, is_closed, fsync_error,
+                                                       link_error, is_accepted):
+    operations = [make_operation(0, 8, 8.5, "slow_write", "slow/f", size=100, method=None),
+                  *[make_operation(0, 9, 9.5, "slow_close", "slow/f")] * is_closed,
+                  make_read(1, 30, [final_size, final_size, 0], "slow/f", "slow_read"),
+                  make_read(1, 31, ["f"], "slow/", "interrupted"),
+                  make_operation(1, 32, 33, "slow_fsync", "slow/f", error=fsync_error),
+                  make_operation(1, 34, 35, "slow_link", "slow/f", error=link_error)]
+    expected_kinds = set() if is_accepted else {"lost_write"}
+    assert list_kinds(operations, [Fault("kill", [0], 10, 20)]) == expected_kinds
+
+
+@pytest.mark.parametrize("node", [0, 1])
+def test_rename_in_contended_tree_never_has_lost_writes(node):
+    arguments = {"entry": "a", "user": 0, "flags": 0}
+    operations = [make_operation(0, 0, 2, "create", "trees/0", error="ENOTCONN", mode=0o644,
+                                 inode=70000, **arguments),
+                  make_operation(node, 3, 4, "rename", "trees/0", error="EIO", target="b",
+                                 **arguments)]
+    assert list_kinds(operations, [Fault("kill", [0], 1, 8)]) == {"error"}
+
+
 @pytest.mark.parametrize("error,expected_kinds", [
     (None, {"append"}), ("EEXIST", set()), ("EIO", {"error"})])
 def test_update_under_lock_file_is_absent(error, expected_kinds):

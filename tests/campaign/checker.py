@@ -14,7 +14,7 @@ from .history import DISCONNECTION_ERRORS, NO_REPLY, XATTR_SUFFIX, Fault, Operat
 from .registers import (ABSENT, IN_PLACE_OPERATIONS, PRESENT, Change, Read, Register, Write,
                         apply_evidence)
 from .slow_writer_checker import check_slow_writers
-from .slow_writers import SLOW_DIRECTORY
+from .slow_writers import LOSS_PROBES, SLOW_DIRECTORY
 from .tree_checker import UNKNOWN_OUTCOMES, find_counterexample
 from .tree_workload import TREE_PATHS
 
@@ -30,7 +30,7 @@ PATH_OPERATIONS = ("stat", "mkdir", "symlink", "link", "chmod", "rename", "trunc
 TRANSIENT_VALUES = {"publish": (PARTIAL,), "fsync": (PARTIAL,), "rewrite": (PARTIAL, MIXED),
                     "msync": (PARTIAL, MIXED)}
 # These leave a file with lost writes if their node fails before their flush has ended.
-BUFFERED_OPERATIONS = ("rewrite", "msync", "create", "open_or_create")
+BUFFERED_OPERATIONS = ("rewrite", "msync", "create")
 # Appended to a path, these name the registers of its attributes.
 MODE_SUFFIX = "\0mode"
 SIZE_SUFFIX = "\0size"
@@ -44,6 +44,8 @@ def is_answered(operation: Operation) -> bool:
     """Whether the operation succeeded, or was refused because of what its path names."""
     if operation.path in TREE_PATHS:
         return operation.error not in UNKNOWN_OUTCOMES
+    if operation.name in LOSS_PROBES:
+        return operation.error in (None, "EIO")
     if operation.name in (*CREATIONS, "lock_file_append"):
         return operation.error in (None, "EEXIST")
     if operation.name in (*REMOVALS, *LOOKUPS, "rename"):
@@ -262,11 +264,12 @@ def is_node_faulty(operation: Operation, faults: list[Fault]) -> bool:
 def list_lost_write_refusals(operations: list[Operation], faults: list[Fault]) -> list[Operation]:
     """Returns the calls whose EIO follows a write of their file that a fault may have dropped.
 
-    The file of a contended tree can have had any of that tree's names.
+    No file of a contended tree is ever written, and under faults only `mknod` creates them.
     """
     refusals = []
     for refusal in operations:
-        if refusal.error != "EIO" or refusal.name not in ("rename", "link", "fsync", "msync"):
+        if (refusal.error != "EIO" or refusal.path in TREE_PATHS
+                or refusal.name not in ("rename", "link", "fsync", "msync")):
             continue
         path = refusal.arguments.get("source", refusal.path)
         writes = [item for item in operations if item.path == path and item is not refusal
@@ -289,7 +292,8 @@ def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[V
         if is_answered(operation) or id(operation) in refusal_ids:
             continue
         # A crash fails the writable descriptors, and until their close each new name of their file.
-        if (operation.error == "EIO" and has_crashed_during(operation, faults)
+        if (operation.error == "EIO" and operation.path not in TREE_PATHS
+                and has_crashed_during(operation, faults)
                 and ("writable_since" in operation.arguments
                      or operation.name in ("rename", "link"))):
             continue

@@ -1,10 +1,11 @@
-"""Checks the files of slow_writers.py: what must be durable, and what `interrupted` must list."""
+"""Checks the files of slow_writers.py: what must be durable, listed as interrupted, and refused."""
 
 import os
 from collections import defaultdict
 from collections.abc import Iterator
 
 from .history import Fault, Operation, Violation
+from .slow_writers import LOSS_PROBES
 
 MAX_DIRTY_SECONDS = 5
 
@@ -37,6 +38,13 @@ def check_file(history: list[Operation], is_listed: bool,
         yield Violation("corrupt", "the file has bytes that nobody wrote", history)
     if correct_size < durable_size:
         yield Violation("durability", f"expected at least {durable_size} bytes", history)
+    probes = [item for item in history if item.name in LOSS_PROBES]
+    if writes and correct_size < writes[-1].arguments["size"]:
+        if not is_listed or any(probe.error != "EIO" for probe in probes):
+            yield Violation("lost_write", "a file that lacks an accepted write is usable, or is "
+                            "not listed", history)
+    elif close and any(probe.error == "EIO" for probe in probes):
+        yield Violation("lost_write", "a closed file counts as having lost writes", history)
     # A close that reports an error may have succeeded.
     may_be_closed = (any(item.name == "slow_close" for item in history)
                      and correct_size == writes[-1].arguments["size"])

@@ -25,6 +25,8 @@ OPEN_FLAGS = {"O_SYNC": os.O_SYNC, "O_DSYNC": os.O_DSYNC}
 WRITE_FLAGS = {"RWF_SYNC": os.RWF_SYNC, "RWF_DSYNC": os.RWF_DSYNC}
 FLUSH_FUNCTIONS = {"fsync": os.fsync, "fdatasync": os.fdatasync}
 SYNCHRONOUS_METHODS = (*OPEN_FLAGS, *WRITE_FLAGS, *FLUSH_FUNCTIONS)
+# The final calls on each file that must fail if it has lost writes.
+LOSS_PROBES = ("slow_fsync", "slow_link")
 
 
 def generate_prefix(path: str, size: int) -> bytes:
@@ -32,8 +34,8 @@ def generate_prefix(path: str, size: int) -> bytes:
     return random.Random(path).randbytes(size + -size % 4)[:size].replace(b"\0", b"\1")
 
 
-def sync_directory(path: str) -> None:
-    descriptor = os.open(path, os.O_DIRECTORY)
+def sync_path(path: str) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
@@ -63,7 +65,7 @@ def write_slowly(root: Path, record_directory: Path, node: int) -> None:
     descriptor = run_or_die("slow_create",
                             lambda: os.open(root / path, flags | OPEN_FLAGS.get(method, 0)))
     if generator.random() < 0.3:
-        run_or_die("directory_fsync", lambda: sync_directory(str(root / SLOW_DIRECTORY)))
+        run_or_die("directory_fsync", lambda: sync_path(str(root / SLOW_DIRECTORY)))
     for _ in range(generator.randint(1, MAX_WRITE_COUNT)):
         piece = generate_prefix(path, offset + generator.choice(WRITE_SIZES))[offset:]
         run_or_die("slow_write", write_piece, size=offset + len(piece), method=method)
@@ -104,6 +106,12 @@ def list_interrupted_names(mount: Path) -> list[str]:
             for file in failure["files"]]
 
 
+def link_and_unlink(path: str) -> None:
+    link_path = f"{path}.link"
+    os.link(path, link_path)
+    os.unlink(link_path)
+
+
 def read_slow_files(recorder: Recorder) -> None:
     """The working directory must be the campaign's root."""
     mount = next(filter(Path.is_mount, Path.cwd().parents))
@@ -112,3 +120,7 @@ def read_slow_files(recorder: Recorder) -> None:
         recorder.run_operation("slow_read", path, lambda: measure_file(path))
     recorder.run_operation("interrupted", f"{SLOW_DIRECTORY}/",
                            lambda: list_interrupted_names(mount))
+    for name in os.listdir(SLOW_DIRECTORY):
+        path = f"{SLOW_DIRECTORY}/{name}"
+        recorder.run_operation("slow_fsync", path, lambda: sync_path(path))
+        recorder.run_operation("slow_link", path, lambda: link_and_unlink(path))
