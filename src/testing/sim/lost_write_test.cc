@@ -314,6 +314,7 @@ TEST_F(LostWriteTest, ReportedLossOutlastsItsReport) {
 
 TEST_F(LostWriteTest, NextMasterStoresTheReportedLoss) {
   farm_.Call(kOtherPeer, &PathClient::WriteFile, kPath, "old");
+  farm_.RunFor(1s);  // Until then, the log of the master lists the file too.
   const fs::InodeNumber inode = GetInode();
   ASSERT_EQ(farm_.GetMembership(kPeer).GetMap().groups[GetGroupId(inode)].GetPrimary(),
             farm_.GetMembership(kOtherPeer).GetNodeId());
@@ -321,6 +322,7 @@ TEST_F(LostWriteTest, NextMasterStoresTheReportedLoss) {
   farm_.CrashNode(kWriter, 0s, {.lost_inodes = {inode}});
   farm_.RunFor(100ms);
   farm_.KillNode(kOtherPeer, /*is_power_loss=*/true);
+  farm_.GetMachine(kOtherPeer).Resume();
   farm_.RunFor(5s);
   farm_.StartNode(kOtherPeer);
   farm_.StartNode(kWriter);
@@ -366,6 +368,15 @@ TEST_F(LostWriteTest, PeersRefuseTheDirectoriesAboveTheLossOfARunningNode) {
   EXPECT_EQ(RenameOnPeer("/staging", "/shot", kWriter), EIO);
   farm_.RunFor(100ms);
   ExpectDirectoryIsRefusedUntilRerun();
+}
+
+TEST_F(LostWriteTest, DirectoryIsUsableOnceAFencedNodeHasReturnedWithItsBuffer) {
+  farm_.Call(kWriter, &PathClient::Write, OpenNestedFile(), 0, "new");
+  PauseWriterUntilRecovered();
+  EXPECT_EQ(RenameOnPeer("/staging", "/shot"), EIO);
+  farm_.GetMachine(kWriter).Resume();
+  EXPECT_EQ(farm_.Call(kWriter, &PathClient::ReadFile, kNestedPath), "new");
+  EXPECT_EQ(RenameOnPeer("/staging", "/shot"), 0);
 }
 
 TEST_F(LostWriteTest, OnlyTheFirstRenameOfADirectoryReadsTheList) {

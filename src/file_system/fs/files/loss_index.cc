@@ -1,5 +1,6 @@
 #include "fs/files/loss_index.h"
 
+#include "fs/caching/inode_locks.h"
 #include "fs/caching/lock_tags.h"
 #include "fs/files/interrupted_writes.h"
 #include "fs/names/ancestors.h"
@@ -57,6 +58,9 @@ Task<Result<>> LossIndex::CheckDirectory(InodeNumber directory) {
   bool has_loss = false;
   for (const InodeNumber number : auto(files->second)) {
     if (!(co_await InspectFile(number)).contains(directory)) continue;
+    // A node that has returned from a fence stores its buffer before it gives up the lock.
+    const Result<LockedInode> locked = co_await LockInodeForRead(session_, number);
+    if (!locked || session_.lost_writes.CheckNoLoss(*locked->cached)) continue;
     session_.lost_writes.RecordRefusal(number);
     has_loss = true;
   }
