@@ -115,6 +115,7 @@ struct CachedLock : boost::intrusive::list_base_hook<> {
   bool has_fallback : 1 = false;  // One of those peers has.
   bool is_polled : 1 = false;     // From the latest revoke.
   bool is_revoked : 1 = false;    // The master waits for some of `revoking` or `releasing`.
+  bool has_hint : 1 = false;      // See ReferenceRead.
   bool is_open_revoked : 1 = false;
   bool is_open_unused : 1 = false;  // kOpen is to be released unless it is pinned again.
   bool was_intent_write_pinned : 1 = false;

@@ -203,6 +203,7 @@ std::optional<Task<>> GroupMaster::HandleMessage(Incarnation client, ClientBody&
   } else if (const auto* release = std::get_if<ReleaseMessage>(&body)) {
     table_->Release(client, *release);
   } else if (const auto* read = std::get_if<ReadMessage>(&body)) {
+    if (read->accepts_hint && table_->TrySendHint(client, *read)) return std::nullopt;
     if (!read->acquires_if_absent || !has_table_ || !table_->TryAcquireAbsent(client, *read)) {
       Spawn(ServeRead(shared_from_this(), client, *read));
     }

@@ -92,7 +92,8 @@ class CachingLockClient final : public LockClient,
 
   void ReleaseForReaders(BlockNumber name) override {
     CachedLock* lock = FindLock(name);
-    if (lock == nullptr || (lock->GetUsableRights() & kWrite) == 0 || !router_.TakeReaderCredit()) {
+    if (lock == nullptr || (lock->GetUsableRights() & kWrite) == 0 || lock->has_hint ||
+        !router_.TakeReaderCredit()) {
       return;
     }
     lock->requested |= kModeIS;
@@ -116,7 +117,7 @@ class CachingLockClient final : public LockClient,
       co_await lock->GetActivity().released.Wait();
     }
     // The master handles messages in order, and an error is an answer too.
-    std::ignore = co_await router_.Read(name, std::nullopt);
+    std::ignore = co_await router_.Read({name});
   }
 
   void RequestUpgrade(BlockNumber name, LockRights mode) override {
@@ -155,10 +156,22 @@ class CachingLockClient final : public LockClient,
     AdvanceLock(*lock);
   }
 
-  Task<Result<Block>> Read(BlockNumber name) override { return ReadBlock(name, std::nullopt); }
+  Task<Result<Block>> Read(BlockNumber name) override {
+    co_return std::get<Block>(CO_TRY(co_await ReadReferences({name})));
+  }
 
-  Task<Result<Block>> ReadOrAcquireAbsent(BlockNumber name, uint64_t tag) override {
-    return ReadBlock(name, tag);
+  // The master does not collect from the reader, so this node's own release has to precede the
+  // read.
+  Task<Result<BlockOrHint>> ReadReferences(ReferenceRead request) override {
+    if (CachedLock* lock = FindLock(request.name); lock != nullptr && (lock->releasing & kWrite)) {
+      co_await lock->GetActivity().released.Wait();
+    }
+    if (!router_.ExpectsSharedCalls()) request.hint = 0;
+    Result<BlockOrHint> result = co_await router_.Read(request);
+    if (CachedLock* lock = FindLock(request.name); lock != nullptr && request.hint != 0) {
+      lock->has_hint = true;
+    }
+    co_return result;
   }
 
   Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders) override {
@@ -195,21 +208,6 @@ class CachingLockClient final : public LockClient,
       ++cached_count_;
     }
     return *lock;
-  }
-
-  // The master does not collect from the reader, so this node's own release has to precede the
-  // read.
-  Task<Result<Block>> ReadBlock(BlockNumber name, std::optional<uint64_t> tag) {
-    const CachedLock* lock = FindLock(name);
-    if (lock == nullptr || !(lock->releasing & kWrite)) return router_.Read(name, tag);
-    return ReadBlockAfterRelease(name, tag);
-  }
-
-  Task<Result<Block>> ReadBlockAfterRelease(BlockNumber name, std::optional<uint64_t> tag) {
-    if (CachedLock* lock = FindLock(name); lock != nullptr && (lock->releasing & kWrite)) {
-      co_await lock->GetActivity().released.Wait();
-    }
-    co_return co_await router_.Read(name, tag);
   }
 
   // A peer may change what a fenced node has only read.

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "base/block.h"
@@ -39,6 +40,22 @@ struct LockRelease {
   bool has_fallback = false;  // The peer's request has a `fallback`.
   bool is_polled = false;     // Each recent request for X has had to revoke many readers.
 };
+
+// A read of a block that refers to other blocks, as a bucket does.
+struct ReferenceRead {
+  BlockNumber name = 0;
+  // If the block is absent and no other node holds or awaits its lock, also takes kModeX on it,
+  // unpinned, and calls OnBlockGranted with this tag.
+  std::optional<uint64_t> absent_lock_tag;
+  // With that lock: the block to which the caller will probably make this one refer, or 0. Only a
+  // busy node of a large cluster passes it on.
+  BlockNumber hint = 0;
+  // The master may answer with the holder's hint, instead of asking the holder for the block.
+  bool accepts_hint = false;
+};
+
+// A hint proves nothing about the block that was to be read.
+using BlockOrHint = std::variant<Block, BlockNumber>;
 
 // The layer whose caches the locks cover.
 class LockOwner {
@@ -135,7 +152,8 @@ class LockClient {
   // Like Release, but admits no new pins and waits for the present ones. Only for rights of kModeX.
   virtual void ReleaseWhenUnpinned(BlockNumber name, LockRights rights) = 0;
   // Gives up X once it is unpinned, without batching, if peers have lately read other blocks that
-  // this node had locked. A Read of `name` then needs no answer from this node.
+  // this node had locked. A Read of `name` then needs no answer from this node. Does nothing if
+  // the master has a hint for them.
   virtual void ReleaseForReaders(BlockNumber name) = 0;
   // Call during PrepareRelease. The master may pass `block` on with its next grant of S.
   virtual void AttachToRelease(BlockNumber name, Block block) = 0;
@@ -154,9 +172,8 @@ class LockClient {
   // Returns the latest state of a block without taking its lock: the master first has any other
   // node that holds kWrite on it run CollectBlocks, and stages the result.
   virtual Task<Result<Block>> Read(BlockNumber name) = 0;
-  // Like Read, but if the block is absent and no other node holds or awaits its lock, also takes
-  // kModeX on it, unpinned, and calls OnBlockGranted.
-  virtual Task<Result<Block>> ReadOrAcquireAbsent(BlockNumber name, uint64_t tag) = 0;
+  // Like Read, with the options of `request`.
+  virtual Task<Result<BlockOrHint>> ReadReferences(ReferenceRead request) = 0;
   // Scans at the master. With `collects_from_holders`, the master first does what Read does for
   // every lock in the range, with one message per holder. No lock request waits for it.
   virtual Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders) = 0;

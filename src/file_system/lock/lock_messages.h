@@ -45,10 +45,14 @@ struct ReleaseMessage {
   std::optional<Block> attachment;  // For the next grant of S. The master may drop it.
   uint64_t min_refresh_size = 0;    // If `rights` has kRead. See LockClient::SetMinRefreshSize.
 };
+// See ReferenceRead.
 struct ReadMessage {
+  static constexpr size_t kBaseFieldCount = 3;
   RequestId id = 0;
   BlockNumber name = 0;
   bool acquires_if_absent = false;
+  bool accepts_hint = false;
+  BlockNumber hint = 0;
 };
 struct ScanMessage {
   RequestId id = 0;
@@ -92,10 +96,12 @@ struct RevokeMessage {
 };
 // Answers a ScanMessage, or a ReadMessage with a page of one block.
 struct ReadResultMessage {
+  static constexpr size_t kBaseFieldCount = 4;
   RequestId id = 0;
   ScanPage page;
   bool grants_lock = false;  // Of kModeX.
   std::optional<Error> error;
+  BlockNumber hint = 0;  // If nonzero, replaces `page`.
 };
 struct CollectMessage {
   uint64_t round_id = 0;

@@ -43,8 +43,10 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
     const GroupId group = GetGroupId(lock.name);
     Urgency urgency = lock.requested != 0 ? Urgency::kImmediate : Urgency::kDeferred;
     // Peers rarely ask for a block that has been removed, such as the bucket of a temporary name,
-    // or change a file that this node has only read and now evicts.
-    const bool is_rarely_awaited = block ? !block->IsPresent() : (dropped & ~kModeS) == 0;
+    // or change a file that this node has only read and now evicts. A hint serves the readers of a
+    // final name.
+    const bool is_rarely_awaited =
+        block ? !block->IsPresent() || lock.has_hint : (dropped & ~kModeS) == 0;
     if (lock.requested == 0 && !lock.is_revoked && is_rarely_awaited) urgency = GetLowestUrgency();
     if (block) router_.Send(group, StageMessage{*std::move(block)}, urgency);
     ReleaseMessage message{lock.name, static_cast<LockRights>(dropped | DropUnusedOpenRight(lock))};
@@ -58,6 +60,7 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
     }
     router_.Send(group, std::move(message), urgency);
     lock.releasing = 0;
+    lock.has_hint = false;
     if (lock.revoking == 0) {
       lock.requested = 0;
       lock.has_fallback = lock.is_polled = lock.is_revoked = false;

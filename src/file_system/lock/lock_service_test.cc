@@ -421,7 +421,7 @@ TEST_F(LockServiceTest, CorruptBlockFailsRequestAndLeavesNoHolder) {
   cluster_->GetStorage().corrupt_blocks.insert(kName);
   EXPECT_EQ(cluster_->Run(1, GetClient(1).Acquire({kName, kModeX}))->error().code,
             ErrorCode::kCorrupt);
-  EXPECT_EQ(cluster_->Run(1, GetClient(1).ReadOrAcquireAbsent(kName, 0))->error().code,
+  EXPECT_EQ(cluster_->Run(1, GetClient(1).ReadReferences({kName, 0}))->error().code,
             ErrorCode::kCorrupt);
   EXPECT_TRUE(GetStatus().holders.empty());
 }

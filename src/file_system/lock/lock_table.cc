@@ -41,6 +41,7 @@ void LockTable::Release(Incarnation client, const ReleaseMessage& release) {
   if ((release.rights & kRead) != 0) {
     lock->second.state.SetMinRefreshSize(client, release.min_refresh_size);
   }
+  lock->second.hint = 0;
   if (release.attachment) lock->second.state.AttachToNextGrant(*release.attachment);
   AdvanceLock(lock);
 }
@@ -140,16 +141,24 @@ bool LockTable::TryAcquireAbsent(Incarnation client, const ReadMessage& read) {
     return false;
   }
   entry.is_reading = true;
-  mastership_->membership.GetScope().Spawn(
-      GrantIfAbsent(shared_from_this(), lock, client, read.id));
+  mastership_->membership.GetScope().Spawn(GrantIfAbsent(shared_from_this(), lock, client, read));
+  return true;
+}
+
+bool LockTable::TrySendHint(Incarnation client, const ReadMessage& read) {
+  const auto lock = locks_.find(read.name);
+  if (lock == locks_.end() || lock->second.hint == 0 || ListWriters({read.name}, client).empty()) {
+    return false;
+  }
+  mastership_->Send(client, ReadResultMessage{.id = read.id, .hint = lock->second.hint});
   return true;
 }
 
 Task<> LockTable::GrantIfAbsent(std::shared_ptr<LockTable> /*self*/, Iterator lock,
-                                Incarnation client, RequestId id) {
+                                Incarnation client, ReadMessage read) {
   auto& [name, entry] = *lock;
   Result<Block> block = co_await mastership_->ReadBlock(name);
-  ReadResultMessage result{id};
+  ReadResultMessage result{read.id};
   if (block) {
     result.grants_lock = !block->IsPresent() && !entry.state.HasRequests() &&
                          mastership_->membership.GetMap().IsLive(client);
@@ -160,6 +169,7 @@ Task<> LockTable::GrantIfAbsent(std::shared_ptr<LockTable> /*self*/, Iterator lo
   }
   if (result.grants_lock) {
     entry.state.AddRights(client, kModeX);
+    entry.hint = read.hint;
     ++grant_count_;
   }
   mastership_->Send(client, std::move(result));

@@ -29,6 +29,9 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   // Answers `read`, with kModeX if the block is absent. Returns false, having done nothing, if the
   // lock is in use.
   bool TryAcquireAbsent(Incarnation client, const ReadMessage& read);
+  // Answers `read` with the hint of another holder. Returns false, having done nothing, without
+  // one.
+  bool TrySendHint(Incarnation client, const ReadMessage& read);
   void AddHolder(const LockHolder& holder);
   // Makes `locks` the rights of `client`, which has rights only on `inherited_names` so far.
   void ApplyReport(Incarnation client, const std::vector<HeldLock>& locks,
@@ -57,13 +60,14 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
     // A task is reading the block for a grant. Until it has sent the grant, nothing else is granted
     // or revoked, and the entry stays.
     bool is_reading = false;
+    BlockNumber hint = 0;  // From the ReadMessage that has acquired the lock, until a release.
   };
   using Iterator = std::map<BlockNumber, Entry>::iterator;
 
   void AdvanceLock(Iterator lock);
   Task<> GrantWithBlock(std::shared_ptr<LockTable> self, Iterator lock, LockState::Grants grants);
   Task<> GrantIfAbsent(std::shared_ptr<LockTable> self, Iterator lock, Incarnation client,
-                       RequestId id);
+                       ReadMessage read);
   void SendGrants(LockState::Grants& grants);
   void SendRevokes(const std::vector<LockState::Revoke>& revokes);
   void RemoveRights(LockState& state, Incarnation client, LockRights rights);

@@ -117,11 +117,14 @@ std::shared_ptr<MasterRouter::PendingRead> MasterRouter::StartRead(RequestId id,
   return read;
 }
 
-Task<Result<Block>> MasterRouter::Read(BlockNumber name, std::optional<uint64_t> tag) {
+Task<Result<BlockOrHint>> MasterRouter::Read(ReferenceRead request) {
   const RequestId id = IssueRequestId();
-  const auto read = StartRead(id, GetGroupId(name), ReadMessage{id, name, tag.has_value()});
-  read->tag = tag;
+  const auto read = StartRead(id, GetGroupId(request.name),
+                              ReadMessage{id, request.name, request.absent_lock_tag.has_value(),
+                                          request.accepts_hint, request.hint});
+  read->tag = request.absent_lock_tag;
   co_await read->completed.Wait();
+  if (request.accepts_hint && read->hint != 0) co_return read->hint;
   co_return std::move(CO_TRY(std::move(*read->result)).blocks.at(0));
 }
 
@@ -169,6 +172,7 @@ void MasterRouter::HandleReadResult(ReadResultMessage result) {
   } else {
     read.result.emplace(std::move(result.page));
   }
+  read.hint = result.hint;
   read.completed.NotifyAll();
 }
 

@@ -37,8 +37,8 @@ class MasterRouter {
   // to find a call to share within block::kMaxPiggybackDelay.
   bool ExpectsSharedCalls() const;
 
-  // With `tag`, also acquires the lock of an absent block, and passes the tag to OnGrant.
-  Task<Result<Block>> Read(BlockNumber name, std::optional<uint64_t> tag);
+  // Passes `request.absent_lock_tag` to OnGrant.
+  Task<Result<BlockOrHint>> Read(ReferenceRead request);
   // Sets `scan.id`.
   Task<Result<ScanPage>> Scan(ScanMessage scan);
   // Returns true a few times after each collection of a single block, which a peer's Read causes.
@@ -52,6 +52,7 @@ class MasterRouter {
     ClientBody request;
     std::optional<uint64_t> tag;
     std::optional<Result<ScanPage>> result;
+    BlockNumber hint = 0;
     Condition completed;
   };
 

@@ -28,11 +28,11 @@ struct NamingStyle {
 };
 
 constexpr NamingStyle kNamingStyles[] = {
-    {"Part", "{name}.part", O_EXCL, 9.0, 7.1},
-    {"Mkstemp", "tmp{random}", O_EXCL, 9.0, 7.1},
+    {"Part", "{name}.part", O_EXCL, 8.0, 7.1},
+    {"Mkstemp", "tmp{random}", O_EXCL, 8.0, 7.1},
     {"OtherDirectory", "temporary/{name}", O_EXCL, 9.4, 7.1},
-    {"HiddenRandom", ".{name}.{random}", O_EXCL, 9.0, 7.1},
-    {"TmpPid", "{name}.tmp.{pid}", 0, 8.0, 5.1},
+    {"HiddenRandom", ".{name}.{random}", O_EXCL, 8.0, 7.1},
+    {"TmpPid", "{name}.tmp.{pid}", 0, 7.0, 5.1},
     {"NoRename", "{name}", 0, 6.3, 3.6},
 };
 

@@ -65,11 +65,11 @@ Task<> ModelOwner::LockAndWrite(BlockNumber name, std::string contents) {
 
 Task<Block> ModelOwner::Read(BlockNumber name, bool acquires_if_absent) {
   const Version expected = checker_.latest.Get(name).version;
-  const Result<Block> block =
-      co_await (acquires_if_absent ? client_->ReadOrAcquireAbsent(name, 0) : client_->Read(name));
-  CHECK(block.has_value());
-  CheckVersion(name, std::max(block->version, log_.Get(name).version), expected);
-  co_return *block;
+  ReferenceRead request{name};
+  if (acquires_if_absent) request.absent_lock_tag = 0;
+  const Block block = std::get<Block>((co_await client_->ReadReferences(request)).value());
+  CheckVersion(name, std::max(block.version, log_.Get(name).version), expected);
+  co_return block;
 }
 
 Task<size_t> ModelOwner::Scan(BlockRange range) {

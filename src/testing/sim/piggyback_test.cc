@@ -1,4 +1,5 @@
-// The home writes and releases that a busy node of a large cluster adds to its other lock calls.
+// The home writes, releases and hints that a busy node of a large cluster adds to its lock calls.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "block/write_relay.h"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr size_t kNodeCount = 40;
 constexpr size_t kObserver = 0;
+constexpr const char* kHintMetric = "fs_hinted_lookups_total";
 constexpr const char* kPiggybackMetric = "block_piggybacked_blocks_total";
 
 // One node publishes by rename into a shared directory. Its blocks are then at each step at any
@@ -48,6 +50,19 @@ class PiggybackFarm : public FaultTestFarm {
     RunFor(100ms);
   }
 
+  // Returns a path for which the writer has given a hint to the first replica, having closed the
+  // file "PATH.part" with the contents PATH.
+  std::string PrepareRename() {
+    std::string name;
+    do {
+      name = fmt::format("hinted.{}", ++name_count_);
+    } while (ListReplicaIndexes(GetGroupId(fs::GetBucketNumber(directory_, name))) != replicas_);
+    const std::string path = "/job/" + name;
+    Call(kWriter, &PathClient::WriteFile, path + ".part", path);
+    RunFor(20ms);
+    return path;
+  }
+
   // At most one publish of the writer may have been interrupted.
   void ExpectPublishedFiles() {
     std::vector<std::string> names = Call(kObserver, &PathClient::ListDirectory, "/job");
@@ -76,6 +91,7 @@ class PiggybackFarm : public FaultTestFarm {
   fs::Inode directory_;
   std::vector<size_t> replicas_;
   std::set<std::string> published_;
+  int name_count_ = 0;
   bool is_stopping_ = false;
 };
 
@@ -110,6 +126,61 @@ TEST(PiggybackTest, WriterKeepsBlocksUntilTheyAreHome) {
   farm.ExpectPublishedFiles();
 }
 
+TEST(PiggybackTest, HintReplacesReadOfBucket) {
+  PiggybackFarm farm;
+  const std::string path = farm.PrepareRename();
+  farm.Call(PiggybackFarm::kWriter, &PathClient::Rename, path + ".part", path,
+            fs::RenameMode::kReplace);
+  for (const size_t reader : {kObserver, PiggybackFarm::kPeer}) {
+    EXPECT_EQ(farm.Call(reader, &PathClient::ReadFile, path), path);
+    EXPECT_EQ(farm.GetMetric(reader, kHintMetric), 1);
+    EXPECT_EQ(GetErrno(farm.TryCall(reader, &PathClient::ReadFile, path + ".part")), ENOENT);
+  }
+}
+
+// Each case has the writer's changes after the hint, and the contents that the name then has.
+bool LookUpNamesWithWrongHints() {
+  PiggybackFarm farm;
+  constexpr size_t kWriter = PiggybackFarm::kWriter;
+  bool is_correct = true;
+  const auto check = [&](const std::string& path, std::string_view expected) {
+    is_correct &= farm.TryCall(kObserver, &PathClient::ReadFile, path).value_or("") == expected;
+  };
+  const auto rename = [&](const std::string& source, const std::string& target) {
+    farm.Call(kWriter, &PathClient::Rename, source, target, fs::RenameMode::kReplace);
+  };
+  check(farm.PrepareRename(), "");
+
+  std::string path = farm.PrepareRename();
+  farm.Call(kWriter, &PathClient::WriteFile, path, "other");
+  check(path, "other");
+
+  path = farm.PrepareRename();
+  rename(path + ".part", path.substr(std::string_view("/job").size()));
+  check(path, "");
+
+  path = farm.PrepareRename();
+  farm.Call(kWriter, &PathClient::Link, path + ".part", path);
+  farm.Call(kWriter, &PathClient::Unlink, path);
+  check(path, "");
+
+  path = farm.PrepareRename();
+  rename(path + ".part", path);
+  farm.Call(kWriter, &PathClient::Link, path, path + ".link");
+  check(path, path);
+
+  path = farm.PrepareRename();
+  rename(path + ".part", path);
+  farm.Call(kWriter, &PathClient::Open, path, O_RDONLY);
+  farm.Call(kWriter, &PathClient::Unlink, path);
+  check(path, "");
+  return is_correct;
+}
+
+TEST(PiggybackTest, WrongHintChangesNoResult) {
+  ExpectRuleIsNeeded("hint_needs_recorded_name", LookUpNamesWithWrongHints);
+}
+
 enum class Victim : uint8_t { kWriter, kMaster, kSecondReplica, kWriterAndMaster };
 
 // The second parameter selects a power loss instead of a pause that ends in a fence.
@@ -119,6 +190,10 @@ TEST_P(PiggybackFaultTest, KeepsPublishedFiles) {
   const auto [victim, is_power_loss] = GetParam();
   PiggybackFarm farm;
   ASSERT_GT(farm.GetMetric(farm.GetReplicaIndex(0), kPiggybackMetric), 0);
+  const std::string absent_path = farm.PrepareRename();
+  const std::string renamed_path = farm.PrepareRename();
+  farm.Call(PiggybackFarm::kWriter, &PathClient::Rename, renamed_path + ".part", renamed_path,
+            fs::RenameMode::kReplace);
   std::map<size_t, Incarnation> victims;
   const auto add_victim = [&](size_t index) {
     victims[index] = farm.GetMembership(index).GetIncarnation();
@@ -130,6 +205,12 @@ TEST_P(PiggybackFaultTest, KeepsPublishedFiles) {
   for (const auto& [index, incarnation] : victims) {
     is_power_loss ? farm.KillNode(index, /*is_power_loss=*/true) : farm.FreezeMachine(index);
   }
+  const auto absent_read = farm.StartCall(kObserver, &PathClient::ReadFile, absent_path);
+  const auto renamed_read = farm.StartCall(kObserver, &PathClient::ReadFile, renamed_path);
+  EXPECT_EQ(GetErrno(farm.WaitForCall(absent_read)), ENOENT);
+  EXPECT_EQ(farm.WaitForCall(renamed_read).value_or(""), renamed_path);
+  farm.Call(kObserver, &PathClient::Unlink, absent_path + ".part");
+  farm.Call(kObserver, &PathClient::Unlink, renamed_path);
   for (const auto& [index, incarnation] : victims) farm.WaitForRecovery(incarnation, kObserver);
   farm.RunFor(2s);
   for (const auto& [index, incarnation] : victims) {

@@ -33,18 +33,20 @@ Task<> AcquireLock(Session& session, lock::LockRequest request) {
   }
 }
 
-Task<> PrefetchName(Session& session, InodeNumber parent, std::string name, bool is_present) {
+// `new_file` is the file that is likely to get `name`, or 0 if `name` is present.
+Task<> PrefetchName(Session& session, InodeNumber parent, std::string name, InodeNumber new_file) {
   const std::optional<LockedInode> directory = TryLockInode(session, {parent, lock::kModeIX});
   if (!directory || !directory->GetInode().IsStriped() || name.size() > kMaxNameLength ||
       (session.locks.GetRights(parent) & lock::kWrite) != 0) {
     co_return;
   }
   // The rename reports any error.
-  if (is_present) {
+  if (new_file == 0) {
     const BlockNumber bucket = GetBucketNumber(directory->GetInode(), name);
     std::ignore = co_await LockBucket(session, *directory->cached, bucket);
   } else {
-    std::ignore = co_await FindEntry(session, *directory, name);
+    EntryHints hints{new_file};
+    std::ignore = co_await FindEntry(session, *directory, name, &hints);
   }
 }
 
@@ -200,14 +202,34 @@ void InodePrefetcher::PrefetchForUnlink(InodeNumber file) {
   session_.membership.GetScope().Spawn(AcquireLock(session_, {file, lock::kModeX, lock::kDelete}));
 }
 
-bool InodePrefetcher::PrefetchForRename(InodeNumber directory, const std::string& name) {
+bool InodePrefetcher::PrefetchForRename(InodeNumber directory, const std::string& name,
+                                        InodeNumber file) {
   std::optional<std::string> target = renames_.PredictTarget(name);
   if (!renames_.PredictRename()) return false;
   TaskScope& scope = session_.membership.GetScope();
-  scope.Spawn(PrefetchName(session_, directory, name, /*is_present=*/true));
-  if (target)
-    scope.Spawn(PrefetchName(session_, directory, *std::move(target), /*is_present=*/false));
+  scope.Spawn(PrefetchName(session_, directory, name, /*new_file=*/0));
+  if (target) {
+    scope.Spawn(PrefetchName(session_, directory, *std::move(target), file));
+  } else {
+    constexpr size_t kMaxSourceCount = 32;
+    if (rename_sources_.size() == kMaxSourceCount) rename_sources_.pop_front();
+    rename_sources_.push_back({directory, file, name});
+  }
   return true;
+}
+
+void InodePrefetcher::RecordPossibleRenameSource(InodeNumber file, const std::string& name) {
+  const auto source = std::ranges::find(rename_sources_, file, &RenameSource::file);
+  if (source != rename_sources_.end()) source->is_looked_up = source->name == name;
+}
+
+InodeNumber InodePrefetcher::TakeRenameSource(InodeNumber directory) {
+  for (RenameSource& source : rename_sources_) {
+    if (source.directory == directory && std::exchange(source.is_looked_up, false)) {
+      return source.file;
+    }
+  }
+  return 0;
 }
 
 void InodePrefetcher::PrefetchForLookup(InodeNumber inode, uint32_t type) {

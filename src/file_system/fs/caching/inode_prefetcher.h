@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <list>
 #include <span>
 
@@ -48,7 +49,12 @@ class InodePrefetcher {
   // Call when the first flush of a new file starts. If its rename is likely, requests the locks of
   // `name` and of any predicted target, so that their round trip overlaps the flush, and returns
   // true.
-  bool PrefetchForRename(InodeNumber directory, const std::string& name);
+  bool PrefetchForRename(InodeNumber directory, const std::string& name, InodeNumber file);
+  // Call when a lookup of `name` has found `file`. A rename looks up its source, then its target.
+  void RecordPossibleRenameSource(InodeNumber file, const std::string& name);
+  // Returns the new file that is likely to get the next name that is looked up in `directory`, or
+  // 0.
+  InodeNumber TakeRenameSource(InodeNumber directory);
 
  private:
   struct Order : Traversal {
@@ -89,6 +95,14 @@ class InodePrefetcher {
     bool is_being_deleted = false;
   };
 
+  // A new file whose rename is likely, to an unknown target.
+  struct RenameSource {
+    InodeNumber directory = 0;
+    InodeNumber file = 0;
+    std::string name;
+    bool is_looked_up = false;
+  };
+
   // Makes the listing the most recently used. Returns null if there is none.
   Listing* TouchListing(InodeNumber directory);
   void AdvanceOrders(InodeNumber directory, Entries& entries, InodeNumber inode, bool is_directory);
@@ -106,6 +120,7 @@ class InodePrefetcher {
   std::list<Listing> listings_;  // The most recently used first.
   boost::unordered_flat_map<InodeNumber, std::list<Listing>::iterator> listings_by_directory_;
   RenamePredictor renames_;
+  std::deque<RenameSource> rename_sources_;  // The oldest first.
   SequenceRemovalPredictor sequence_removals_;
   int64_t& prefetch_count_;
 };

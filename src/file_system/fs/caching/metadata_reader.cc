@@ -35,11 +35,13 @@ Task<> MetadataReader::WaitForMaster(BlockNumber number, Epoch primary_epoch) {
   serving_epochs_[GetGroupId(number)] = primary_epoch;
 }
 
-Task<Result<Block>> MetadataReader::Read(BlockNumber number,
-                                         std::optional<uint64_t> absent_lock_tag) {
-  if (log_.HasPendingBlocks({number, 1})) co_await StageRanges({{number, 1}});
-  if (absent_lock_tag) co_return co_await locks_.ReadOrAcquireAbsent(number, *absent_lock_tag);
-  co_return co_await locks_.Read(number);
+Task<Result<Block>> MetadataReader::Read(BlockNumber number) {
+  co_return std::get<Block>(CO_TRY(co_await ReadReferences({number})));
+}
+
+Task<Result<lock::BlockOrHint>> MetadataReader::ReadReferences(lock::ReferenceRead request) {
+  if (log_.HasPendingBlocks({request.name, 1})) co_await StageRanges({{request.name, 1}});
+  co_return co_await locks_.ReadReferences(request);
 }
 
 Task<Result<ScanPage>> MetadataReader::Scan(ScanRequest request, bool collects_from_holders) {

@@ -22,8 +22,8 @@ class MetadataReader {
   // The same, before a peer may read them. A peer with an older map would ask a former master, so
   // this also waits until each new master serves: every node has its map by then.
   Task<> PublishRanges(std::vector<BlockRange> ranges, const cluster::Membership& membership);
-  // With `absent_lock_tag`, also locks the block if it is absent (LockClient::ReadOrAcquireAbsent).
-  Task<Result<Block>> Read(BlockNumber number, std::optional<uint64_t> absent_lock_tag = {});
+  Task<Result<Block>> Read(BlockNumber number);
+  Task<Result<lock::BlockOrHint>> ReadReferences(lock::ReferenceRead request);
   Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders = false);
   // Returns the block of `range` with the highest version, without its data.
   Task<Result<std::optional<Block>>> FindLatestBlock(BlockRange range);

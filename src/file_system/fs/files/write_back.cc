@@ -237,7 +237,7 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
   if (const UnflushedName* name = file.unflushed_name.get();
       name != nullptr && pinned == nullptr && kind == FlushKind::kRequested &&
       name->block != name->parent &&
-      !session_.inode_prefetcher.PrefetchForRename(name->parent, name->name)) {
+      !session_.inode_prefetcher.PrefetchForRename(name->parent, name->name, file.inode)) {
     final_bucket = name->block;
   }
   if (pinned != nullptr) {

@@ -1,5 +1,7 @@
 #include "fs/names/directory.h"
 
+#include <sys/stat.h>
+
 #include <bit>
 
 #include "cluster/member/footprint_tracker.h"
@@ -70,7 +72,7 @@ Task<> PrefetchAbsentBucket(Session& session, LockedInode directory, BlockNumber
   directory.cached->bucket_requests.push_back(request);
   ++session.loop.GetMetrics().GetValue("fs_create_prefetches_total");
   // The lookup reports any error.
-  std::ignore = co_await session.metadata.Read(number, directory.cached->number);
+  std::ignore = co_await session.metadata.ReadReferences({number, directory.cached->number});
   request.prefetch_end->Set();
 }
 
@@ -107,7 +109,7 @@ void PrefetchCreatedName(Session& session, InodeNumber directory, std::string_vi
 }
 
 Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
-                                                   const std::string& name) {
+                                                   const std::string& name, EntryHints* hints) {
   CachedInode& cached = *directory.cached;
   if (!cached.inode.IsStriped()) co_return CopyEntry(cached.inode.inline_bucket, name);
   if (cached.time.estimate_use == EstimateUse::kStat) {
@@ -137,9 +139,16 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
   // The read stages the changes so far, but not those that overlap it.
   BucketRequest request{.number = number};
   cached.bucket_requests.push_back(request);
-  const Block block = CO_TRY(co_await session.metadata.Read(
-      number, is_writer ? std::optional(cached.number) : std::nullopt));
-  co_return CopyEntry(CO_TRY(DecodeBlock<Bucket>(block)), name);
+  const lock::BlockOrHint result = CO_TRY(co_await session.metadata.ReadReferences(
+      {.name = number,
+       .absent_lock_tag = is_writer ? std::optional(cached.number) : std::nullopt,
+       .hint = hints != nullptr ? hints->offered_file : 0,
+       .accepts_hint = hints != nullptr && hints->accepts_hint}));
+  if (const auto* file = std::get_if<BlockNumber>(&result); file != nullptr && hints != nullptr) {
+    hints->is_hint = true;
+    co_return StoredEntry{name, *file, S_IFREG};
+  }
+  co_return CopyEntry(CO_TRY(DecodeBlock<Bucket>(std::get<Block>(result))), name);
 }
 
 wal::Sequence GetEntrySequence(const Session& session, const CachedInode& directory,

@@ -7,10 +7,19 @@
 
 namespace wutong::fs {
 
+// A node that locks a bucket for a rename can tell its master which file will get the name. A peer
+// that looks up the name then needs no call to that node besides the one for the file's lock.
+struct EntryHints {
+  InodeNumber offered_file = 0;  // This node is likely to give it the name.
+  bool accepts_hint = false;
+  bool is_hint = false;  // Set by FindEntry: the entry holds only if its inode records this name.
+};
+
 // Returns the latest entry of `name`. Takes no bucket lock, except in a directory that this node is
 // changing, when a create or an unlink of the name is likely to follow.
 Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
-                                                   const std::string& name);
+                                                   const std::string& name,
+                                                   EntryHints* hints = nullptr);
 
 // Implements FileSystem::PrefetchCreate. In a shared directory, locks the name's bucket if it is
 // absent, so that the lookup and the create need no message for it. Takes no lock on the directory.

@@ -38,17 +38,47 @@ Task<Result<std::optional<Entry>>> LookUpDirectory(Session& session, InodeNumber
   co_return Entry{MakeAttributes(session, locked), true};
 }
 
-// `inode` comes from a file handle, so it can be any number. In format 1, inodes shared their
-// region with blocks that have locks of another kind.
+// In format 1, inodes shared their region with blocks that have locks of another kind.
+bool IsInodeNumber(const Session& session, BlockNumber number) {
+  return GetGroupId(number) < session.membership.GetMap().groups.size() &&
+         FindRegion(GetBlockIndex(number)) == Region::kInodes;
+}
+
+// `inode` comes from a file handle, so it can be any number.
 Task<Result<Entry>> LookUpInode(Session& session, InodeNumber inode) {
-  if (GetGroupId(inode) >= session.membership.GetMap().groups.size() ||
-      FindRegion(GetBlockIndex(inode)) != Region::kInodes) {
-    co_return MakePosixError(ESTALE);
-  }
+  if (!IsInodeNumber(session, inode)) co_return MakePosixError(ESTALE);
   const LockedInode locked = CO_TRY(co_await LockInodeForAttributes(session, inode, lock::kOpen));
   if (locked.GetInode().status.link_count == 0) co_return MakePosixError(ESTALE);
   session.open_deadlines.Extend(inode, session.loop.GetTime());
   co_return Entry{MakeAttributes(session, locked)};
+}
+
+Attributes FinishFileLookup(Session& session, const LockedInode& file, InodeNumber parent,
+                            const std::string& name) {
+  file.cached->last_parent = parent;
+  file.cached->last_name = name;
+  session.open_deadlines.Extend(file.cached->number, session.loop.GetTime());
+  return MakeAttributes(session, file);
+}
+
+// Every change of a name takes X on its file, which records its latest link until that is removed.
+// So that record proves the entry without the bucket. Returns nullopt if it is of another name.
+Task<std::optional<Attributes>> LookUpHintedFile(Session& session, InodeNumber file,
+                                                 InodeNumber parent, const std::string& name) {
+  if (!IsInodeNumber(session, file)) co_return std::nullopt;
+  // An error may concern an unrelated file.
+  const Result<LockedInode> locked =
+      co_await LockInodeBlock(session, MakeReadRequest(session, file, S_IFREG, lock::kOpen));
+  if (!locked) co_return std::nullopt;
+  co_await WaitForProvisionalChanges(session, *locked->cached);
+  const Inode& inode = locked->GetInode();
+  if (!locked->cached->exists || !S_ISREG(inode.status.mode)) co_return std::nullopt;
+  if ((inode.status.link_count == 0 || inode.parent != parent || inode.name != name) &&
+      IsRuleEnabled("hint_needs_recorded_name")) {
+    co_return std::nullopt;
+  }
+  ++session.loop.GetMetrics().GetValue("fs_hinted_lookups_total");
+  co_return FinishFileLookup(session, *locked, parent, name);
 }
 
 }  // namespace
@@ -64,13 +94,15 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
   }
 
   InodeNumber absent_inode = 0;
+  EntryHints hints{session.inode_prefetcher.TakeRenameSource(parent), /*accepts_hint=*/true};
   for (int attempt_count = 0;; ++attempt_count) {
     LockedInode directory =
         CO_TRY(co_await LockInode(session, MakeReadRequest(session, parent, S_IFDIR)));
     if (!directory.GetInode().IsDirectory()) co_return MakePosixError(ENOTDIR);
     std::optional<StoredEntry> stored;
     for (;;) {
-      stored = CO_TRY(co_await FindEntry(session, directory, name));
+      stored = CO_TRY(co_await FindEntry(session, directory, name, &hints));
+      if (hints.is_hint) break;
       const wal::Sequence sequence = GetEntrySequence(session, *directory.cached, name);
       if (!session.provisional.IsProvisional(sequence)) break;
       co_await session.log.WaitUntilDurable(sequence);
@@ -81,6 +113,13 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
     if (!stored) {
       removals.RecordMiss();
       co_return entry;
+    }
+    if (hints.is_hint) {
+      directory = {};
+      hints = {};
+      const auto attributes = co_await LookUpHintedFile(session, stored->inode, parent, name);
+      if (attributes) co_return Entry{*attributes, false, entry.parent_change_time};
+      continue;
     }
     if (stored->inode == absent_inode) {
       co_return MakeError(ErrorCode::kCorrupt, "entry {:?} refers to the absent inode {}", name,
@@ -126,10 +165,8 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
     if (child->GetInode().status.link_count == 0 && attempt_count < kMaxUnlinkedRetryCount) {
       continue;
     }
-    child->cached->last_parent = parent;
-    child->cached->last_name = name;
-    session.open_deadlines.Extend(stored->inode, session.loop.GetTime());
-    entry.attributes = MakeAttributes(session, *child);
+    session.inode_prefetcher.RecordPossibleRenameSource(stored->inode, name);
+    entry.attributes = FinishFileLookup(session, *child, parent, name);
     co_return entry;
   }
 }
