@@ -21,3 +21,18 @@ It extends the `CallAdmission` that each change already checks, so `rename`, `un
 | --- | --- |
 | Omit the commit, so that the frame is not split | Rejected. No request tells `NAME.part` from a lock, and a peer can take the lock after a fence without ever having seen it held. The reader now gets [all extents](2122-remote-open.md) instead. |
 | A peer's `unlink` beside a busy mapping of 64 MiB, 175 ms | Not changed. The removal is in the peer's log, so the stores must be durable first, and no request shows which of them followed the name's creation. That time is 365 MiB/s. |
+
+## Beside a random writer, nothing was gained
+
+One process makes about 5,000 random writes of 4 KiB a second in a file of 256 MiB. Another publishes 1 KiB through `O_EXCL` and `rename`, which takes 1.8 to 2.5 ms without `O_EXCL`. The aim was three times that.
+Each rename commits about 75 writes: their blocks must be stored before its record, which carries 260 KB of map pages, and compactions rewrite 1.5 MB.
+
+| Median publish in three runs on a quiet machine | ms |
+| --- | --- |
+| Before | 11.1; 11.3; 11.6 |
+| With this change | 11.1; 11.0; 12.0 |
+| Also one batch for all cached map pages, instead of two serial uploads; not kept | 9.2; 11.6; 13.3 |
+| Also no optional compaction, which raised the logged pages to 450 KB; not kept | 12.6; 11.6; 13.5 |
+
+The wrong guess was that the compactions set the time. A rename is cheap here only if the log can hold writes as they are, without blocks and map pages, which is a new record format.
+`LargeWriteOfOtherProcessAddsNoRoundTrip` is the expected failure.

@@ -22,6 +22,9 @@ class LockNameFarm : public ScriptedFarm {
   }
 
   void AppendData() { Call(kMountedNode, &PathClient::Write, handle_, std::nullopt, data_); }
+  void AppendBytes(size_t size) {
+    Call(kMountedNode, &PathClient::Write, handle_, std::nullopt, std::string(size, 'x'));
+  }
   void CloseFile() { Call(kMountedNode, &PathClient::Close, handle_); }
 
   sim::PendingCall<std::string> StartRemoval() {
@@ -90,6 +93,17 @@ TEST(RemovalAdmissionTest, OtherWriterAddsNoRecordAndNoRoundTrip) {
     farm.CloseFile();
     EXPECT_EQ(farm.CountRecords() - record_count, 2);  // Of the removal, and of the close.
   }
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(RemovalAdmissionTest, LargeWriteOfOtherProcessAddsNoRoundTrip) {
+  LockNameFarm farm(FUSE_RENAME);
+  farm.AppendBytes(kMiB);
+  const Duration start_time = farm.GetSimulator().GetTime();
+  EXPECT_TRUE(farm.WaitForCall(farm.StartRemoval()));
+  ASSERT_GE(farm.GetSimulator().GetTime() - start_time, 2 * kRoundTrip)
+      << "the rename takes one round trip now: invert this check, and remove the known issue";
+  GTEST_SKIP() << "the rename waited for the upload of another file's blocks";
 }
 
 }  // namespace
