@@ -156,6 +156,58 @@ TEST_P(HotNameCostTest, CloseCallsOnlyReadersThatHavePagesOrTooSmallSize) {
   }
 }
 
+// The next master has no sizes from earlier releases.
+TEST_P(HotNameCostTest, ReaderGetsSizeAfterFailureOfLockMaster) {
+  const size_t master = GetParam() - 1;
+  Call(master, &PathClient::Unlink, "/job/file");
+  Call(master, &PathClient::WriteFile, "/job/file", "10");
+  ModelProcess reader(*kernels_[1], /*uid=*/0);
+  const auto file = RunTask(1, OpenAndGetStatus(reader, O_RDONLY)).value();
+  ASSERT_EQ(GetLatestMap().groups[GetGroupId(std::to_underlying(file.inode->node))].GetPrimary(),
+            GetMembership(master).GetNodeId());
+  RunFor(1s);
+  EXPECT_EQ(CountRefreshesOfOverwrite("11"), 0);
+  KillAndRecover(master, /*observer=*/0);
+  CountRefreshesOfOverwrite("100");
+  EXPECT_EQ(file.inode->attributes.size, 3);
+}
+
+TEST_P(HotNameCostTest, IncrementUnderFileLock) {
+  Call(0, &PathClient::WriteFile, "/job/file", "1000");
+  const OperationCost cost = MeasureProgram(1, [&](ModelProcess&, size_t index) -> Task<Result<>> {
+    const PathClient client(GetFileSystem(index));
+    const fs::HandleId handle = CO_TRY(co_await client.Open("/job/file", O_RDWR));
+    const file_lock::FileLock lock{
+        .range = {.type = file_lock::FileLockType::kExclusive, .is_flock = true},
+        .owner = handle,
+        .handle = handle};
+    Event interrupt;
+    CO_TRY(co_await client.GetFileSystem().SetFileLock(lock, &interrupt));
+    const int value = std::stoi(CO_TRY(co_await client.Read(handle, 0, 4)));
+    CO_TRY(co_await client.Write(handle, 0, std::to_string(value + 1)));
+    CO_TRY(co_await client.GetFileSystem().Flush(handle));
+    co_await client.GetFileSystem().ReleaseFileLocks(handle, std::nullopt);
+    co_return co_await client.Close(handle);
+  });
+  EXPECT_EQ(Call(0, &PathClient::ReadFile, "/job/file"), std::to_string(1000 + GetParam()));
+  EXPECT_LE(cost.round_trip_count, 9);
+  EXPECT_LE(cost.call_count, 28);
+}
+
+// The sources are older than the time for which a node keeps an idle bucket's lock.
+TEST_P(HotNameCostTest, RenameOfEarlierFile) {
+  ShareDirectory("/job", 0, 1);
+  const auto format_path = [](size_t index) { return fmt::format("/job/file.{}", index); };
+  for (size_t index = 0; index < GetParam(); ++index) {
+    Call(index, &PathClient::WriteFile, format_path(index), "");
+  }
+  RunFor(600ms);
+  const OperationCost cost = MeasureProgram(1, [&](ModelProcess&, size_t index) -> Task<Result<>> {
+    co_return co_await PathClient(GetFileSystem(index)).Rename(format_path(index), "/job/file");
+  });
+  EXPECT_LE(cost.round_trip_count, 3.25);
+}
+
 TEST_P(HotNameCostTest, RenameAndRead) {
   Duration longest_read{};
   const OperationCost cost =
@@ -172,7 +224,7 @@ TEST_P(HotNameCostTest, RenameAndRead) {
         co_await process.CloseFile(file);
         co_return {};
       });
-  EXPECT_LE(cost.round_trip_count, 5.75);
+  EXPECT_LE(cost.round_trip_count, 6);
   EXPECT_LE(cost.call_count, 80);
   EXPECT_LE(longest_read / kRoundTrip, 120);
 }

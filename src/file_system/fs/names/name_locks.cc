@@ -18,6 +18,8 @@ constexpr uint32_t kFilesAfterBucketsFeatureLevel = 4;
 // Of the first wait for a file while its bucket is pinned. It doubles with each attempt, so that
 // one outlasts the queue of a busy file.
 constexpr Duration kFirstFileLockTimeout = 250ms;
+constexpr Duration kLongBucketWaitTime = 50ms;
+constexpr Duration kRevocationPollInterval = 10ms;
 
 lock::LockRights GetChildRights(const StoredEntry& entry) {
   return S_ISDIR(entry.type) && IsRuleEnabled("name_lock") ? lock::kModeX | lock::kModeNameX
@@ -42,6 +44,19 @@ void RequestBucketWithIntentLock(Session& session, const NameRequest& request) {
   if (!directory || NeedsInodeWrite(directory->GetInode())) return;
   const BlockNumber number = GetBucketNumber(directory->GetInode(), request.name);
   session.membership.GetScope().Spawn(PrefetchBucketLock(session, *std::move(directory), number));
+}
+
+// Runs during the wait for an earlier bucket, and never returns. A request for `number` after that
+// wait would delay every node in the earlier bucket's queue. The pin is against the lock order, so
+// it ends with a revoke.
+Task<> PinLaterBucket(Session& session, CachedInode& directory, BlockNumber number) {
+  co_await Sleep(kLongBucketWaitTime);
+  if (const Result<lock::LockPin> pin = co_await LockBucket(session, directory, number)) {
+    while ((session.locks.GetRights(number) & lock::kWrite) != 0) {
+      co_await Sleep(kRevocationPollInterval);
+    }
+  }
+  co_await Event().Wait();
 }
 
 }  // namespace
@@ -238,8 +253,17 @@ Task<Result<>> NameLocks::LockBuckets() {
     const LockedInode& parent = GetLocked(slot->request.parent);
     const bool is_pinned = previous != nullptr && previous->bucket_number == slot->bucket_number;
     if (!parent.HasRights(lock::kWrite) && !is_pinned) {
-      slot->bucket_pin = CO_TRY(co_await LockBucket(session_, *parent.cached, slot->bucket_number,
-                                                    expects_competitors_ ? lock::kModeS : 0));
+      Task<Result<lock::LockPin>> request = LockBucket(
+          session_, *parent.cached, slot->bucket_number, expects_competitors_ ? lock::kModeS : 0);
+      const Slot& last = *striped_slots.back();
+      const LockedInode& last_parent = GetLocked(last.request.parent);
+      if (last.bucket_number == slot->bucket_number || last_parent.HasRights(lock::kWrite) ||
+          (session_.locks.GetRights(slot->bucket_number) & lock::kWrite) != 0) {
+        slot->bucket_pin = CO_TRY(co_await request);
+      } else {
+        slot->bucket_pin = CO_TRY(*co_await RunUntil(
+            std::move(request), PinLaterBucket(session_, *last_parent.cached, last.bucket_number)));
+      }
     }
     slot->bucket = CO_TRY(co_await LoadBucket(session_, *parent.cached, slot->bucket_number));
     previous = slot;
