@@ -31,6 +31,10 @@ One seed each, in the one-core model, with the coefficient 2 instead of 3:
 With 200 readers on the unequal links, 64 MiB took 6.05 s before, 5.90 s with change 2 alone, and 5.38 and 4.90 s with the coefficients 2 and 4. Segments of 8 MiB took 5.64 instead of 5.38 s.
 The coefficient 3 lies between the two that were measured.
 
+On 130 one-core machines, in one run each, half had read 64 MiB after 2.36 s instead of the 2.98 s of release 0.3.0, and the last after 3.88 instead of 5.14 s. That run has other changes too.
+A reader made 12 calls to replicas and opened 12 connections. The node and the network's tunnel used about 0.75 s of its core.
+On 16 nodes of one machine, the shared read of `bench suite stream` stayed the same in three alternating runs: 4,151 (3,624–4,388) against 4,142 (2,301–4,296) MiB/s. Files over 1 GiB were not measured.
+
 **Cost.** Where messages are free, segments lose a little. 64 readers of 1 GiB on 10 Gbit/s took 1.78 times one reader's time instead of 1.67, with 153 calls to replicas each instead of 1,024.
 400 readers of 64 MiB on the unequal links took 4.22 instead of 4.10 s. A slow reader now delays its subtree for a segment, and a parent can fetch up to 16 MiB that only its children need.
 

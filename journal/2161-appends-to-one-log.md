@@ -25,6 +25,10 @@ With 16 and 200 nodes, it now makes 10.3 and 15.6 calls. The limit of a design t
 | A right for write-only handles | Nodes between their lookup and their `open`, and for 2 s after a `close`, would still be called. |
 
 **Real processes,** with a round trip of 4 ms, in calls per operation on 16 and 64 nodes: appends went from 31.6 and 77.3 to 11.4 and 16.1.
+130 one-core machines made 94 appends a second before the third change, in one run. That change was not timed.
+
+**Increments under `flock`** went from 39.3 and 69.8 calls to 24.8 and 31.9. Their handoff still takes 8.1 round trips. Requesting X instead of S with the file lock, if the node lacks S, gave 6.2, and was dropped:
+for a lock file that nobody writes, each such request revokes the S of all others, so every later handoff would pay two round trips that it does not pay now.
 
 **Cost.** 8 bytes for each holder at a master, and up to 15 in a release. An idle peer no longer gives up OPEN at a refresh, so each `fsync` of a file that a peer has had open asks the master.
 Nodes that follow a growing file are still all called.
