@@ -108,12 +108,19 @@ Task<> LockReleaser::ReleaseOpenAtDeadline(CachedLock& lock) {
   listener_.AdvanceLock(lock);
 }
 
+// A busy node is likely to return to the directory, and an earlier release would have to stage the
+// blocks whose home writes it has piggybacked.
 Task<> LockReleaser::ReleaseIdleIntentWrite(CachedLock& lock) {
+  TimePoint min_release_time;
   while (HasOnlyIntentWrite(lock)) {
     lock.was_intent_write_pinned = (lock.pinned & kIntentWrite) != 0;
     co_await Sleep(std::chrono::seconds(lock.quiet_period_seconds));
+    if (lock.was_intent_write_pinned && router_.ExpectsSharedCalls() &&
+        IsRuleEnabled("busy_node_keeps_intent_lock")) {
+      min_release_time = GetTime() + block::kMaxPiggybackDelay;
+    }
     if (HasOnlyIntentWrite(lock) && !lock.was_intent_write_pinned &&
-        MarkForRelease(lock, kIntentWrite)) {
+        GetTime() >= min_release_time && MarkForRelease(lock, kIntentWrite)) {
       listener_.AdvanceLock(lock);
     }
   }

@@ -126,6 +126,32 @@ TEST(PiggybackTest, WriterKeepsBlocksUntilTheyAreHome) {
   farm.ExpectPublishedFiles();
 }
 
+bool KeepIntentLockOfIdleDirectory() {
+  PiggybackFarm farm;
+  farm.Call(kObserver, &PathClient::MakeDirectory, "/other");
+  farm.ShareDirectory("/other", kObserver, kObserver + 1);
+  farm.Call(PiggybackFarm::kWriter, &PathClient::WriteFile, "/other/file", "");
+  const fs::InodeNumber directory =
+      farm.Call(kObserver, &PathClient::GetAttributes, "/other").inode;
+  const auto has_writer = [&] {
+    const lock::LockStatus status =
+        farm.RunTask(kObserver, lock::QueryLockStatus(farm.GetMembership(kObserver), directory))
+            .value();
+    return std::ranges::any_of(status.holders, [](const auto& holder) {
+      return (holder.rights & lock::kIntentWrite) != 0;
+    });
+  };
+  farm.RunFor(4s);
+  const bool is_kept = has_writer();
+  farm.RunFor(block::kMaxPiggybackDelay);
+  EXPECT_FALSE(has_writer());
+  return is_kept;
+}
+
+TEST(PiggybackTest, BusyNodeKeepsIntentLockForLimitedTime) {
+  ExpectRuleIsNeeded("busy_node_keeps_intent_lock", KeepIntentLockOfIdleDirectory);
+}
+
 TEST(PiggybackTest, HintReplacesReadOfBucket) {
   PiggybackFarm farm;
   const std::string path = farm.PrepareRename();
