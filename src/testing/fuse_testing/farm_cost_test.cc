@@ -261,9 +261,18 @@ TEST_P(LargeFarmCostTest, PrimariesWriteBucketsHome) {
   while (count_requests() < kFileCount) --relay_index;
   const int64_t request_count = count_requests();
   ASSERT_TRUE(WaitUntil([&] { return count_requests() > request_count; }));
+  // A group that loses both of its replicas is unavailable.
+  std::set<size_t> partner_indexes;
+  for (GroupId group = 0; group < GetLatestMap().groups.size(); ++group) {
+    const std::vector<size_t> indexes = ListReplicaIndexes(group);
+    if (std::ranges::count(indexes, relay_index) > 0)
+      partner_indexes.insert(indexes.begin(), indexes.end());
+  }
+  size_t other_index = relay_index;
+  while (partner_indexes.contains(other_index)) --other_index;
   KillAndRecover(relay_index, /*observer=*/0);
   RunFor(10s);
-  KillAndRecover(relay_index - 1, /*observer=*/0);
+  KillAndRecover(other_index, /*observer=*/0);
   EXPECT_EQ(std::ssize(Call(0, &PathClient::ListDirectory, "/job")), 2 * kFileCount * node_count_);
 }
 
