@@ -263,7 +263,7 @@ TEST_P(LargeFarmCostTest, PrimariesWriteBucketsHome) {
   ASSERT_TRUE(WaitUntil([&] { return count_requests() > request_count; }));
   // A group that loses both of its replicas is unavailable.
   std::set<size_t> partner_indexes;
-  for (GroupId group = 0; group < GetLatestMap().groups.size(); ++group) {
+  for (size_t group = 0; group < GetLatestMap().groups.size(); ++group) {
     const std::vector<size_t> indexes = ListReplicaIndexes(group);
     if (std::ranges::count(indexes, relay_index) > 0)
       partner_indexes.insert(indexes.begin(), indexes.end());
