@@ -33,12 +33,16 @@ More stripes cost calls, because a primary's batch goes to more second replicas.
 ## Costs
 
 - A bucket stays in its log for up to about 15 s instead of 4 s, although it is usually home after 1 s. The horizon lags accordingly. A recovery has more blocks to write: by estimate, 400 instead of 240 at 40 publishes a second.
-- A node that gives up IX stages the blocks whose results it has not received. At one or two publishes a second, that is 2.0 to 2.4 calls, which takes most of the gain.
+- A node that gives up IX stages the blocks whose results it has not received. That was 2.0 to 2.4 calls at one or two publishes a second, and 0.7 on 130 real machines.
+  A busy node therefore keeps an idle IX for 6 s more. With hints, 32 Zipf-distributed directories and 13 publishes a second on 64 nodes, staging fell from 0.34 to 0.02 calls, and all calls from 9.68 to 9.02.
+  At one publish a second, 1.06 of 19.12 calls still stage. Peers get S on such a directory that much later.
 - A listing, or a peer's change of the temporary name, needs an answer from the writer for up to 6.5 s after the publish, instead of 2.1 s on 430 nodes.
 
 ## Tests
 
 `PiggybackFaultTest` has a power loss and a fence of the writer, the master, the second replica, and the first two together, while blocks are at every step.
 100 seeds of the campaign passed on 40 nodes. In a build that enabled the mode at any size, 600 small seeds passed with 13,042 relay messages, and 20 of 45 failed once the master acknowledged before it wrote.
+
+`PrimariesWriteBucketsHome` later hung. It killed two adjacent nodes, which a changed placement had made the two replicas of one stripe. It now chooses nodes that share no group.
 
 **Wrong guess.** The writes to second replicas were all taken for relayed batches. 0.2 per publish were the node's own inodes, which went home every 200 ms.
