@@ -70,24 +70,24 @@ Result<> RunExitReporter() {
   const auto settings = TRY(Decode<ReporterSettings>(Buffer::CopyFrom(message)));
   const security::KeyFiles files{settings.credentials_file, settings.data_directory};
   TRY(files.LoadKeyStore());  // Initializes OpenSSL while no peer is waiting.
-  if (!WaitForNodeExit()) {
+  const bool is_confirmed = WaitForNodeExit();
+  if (!is_confirmed) {
     Log(LogLevel::kInfo,
         "the node has exited, but its kernel may have caches; peers wait for its lease");
-    return {};
   }
+  cluster::ReportedFiles reported_files;
+  if (!ReceiveFiles(reported_files, /*waits=*/!is_confirmed) && !is_confirmed) return {};
+  const auto report = is_confirmed ? cluster::ReportProcessExit : cluster::ReportCrashedFiles;
   const std::unique_ptr<security::KeyStore> keys = TRY(files.LoadKeyStore());
   std::vector<Address> controllers;
   for (const cluster::KeyRecord& record : keys->ListControllers()) {
     controllers.push_back(record.address);
   }
   real_runtime::RealEventLoop loop({.max_poll_duration = 0ns});
-  cluster::ReportedFiles reported_files;
-  ReceiveFiles(reported_files, /*waits=*/false);
   do {
     // A controller closes an idle connection.
     const security::ClusterClient client(loop, *keys);
-    loop.RunTask(cluster::ReportProcessExit(client.GetEndpoint(), controllers, settings.process,
-                                            reported_files));
+    loop.RunTask(report(client.GetEndpoint(), controllers, settings.process, reported_files));
   } while (ReceiveFiles(reported_files, /*waits=*/true));
   return {};
 }

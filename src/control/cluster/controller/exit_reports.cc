@@ -17,6 +17,8 @@ struct ReportExitRequest {
 
   ProcessToken process = ProcessToken::kNone;
   ReportedFiles files;
+  // Replaces `process` if the exit must not end its lease. An earlier release ignores it.
+  ProcessToken unconfirmed_process = ProcessToken::kNone;
 };
 
 void AddInodes(const std::set<BlockNumber>& added, std::set<BlockNumber>& inodes) {
@@ -30,25 +32,42 @@ void AddFiles(const ReportedFiles& added, ReportedFiles& files) {
   AddInodes(added.unused_mark_inodes, files.unused_mark_inodes);
 }
 
+Task<> SendReport(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                  ReportExitRequest request) {
+  std::vector<Task<Result<rpc::EmptyResponse>>> calls;
+  calls.reserve(controllers.size());
+  for (const Address& controller : controllers) {
+    calls.push_back(rpc.Call(controller, {}, request, {rpc::Channel::kControl, kReportTimeout}));
+  }
+  co_await WhenAll(std::move(calls));
+}
+
 }  // namespace
 
 Task<> ReportProcessExit(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
                          ProcessToken process, ReportedFiles files) {
-  std::vector<Task<Result<rpc::EmptyResponse>>> calls;
-  calls.reserve(controllers.size());
-  for (const Address& controller : controllers) {
-    calls.push_back(rpc.Call(controller, {}, ReportExitRequest{process, files},
-                             {rpc::Channel::kControl, kReportTimeout}));
-  }
-  co_await WhenAll(std::move(calls));
+  return SendReport(rpc, std::move(controllers), {process, std::move(files)});
+}
+
+Task<> ReportCrashedFiles(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                          ProcessToken process, ReportedFiles files) {
+  return SendReport(rpc, std::move(controllers),
+                    {.files = std::move(files), .unconfirmed_process = process});
 }
 
 ExitReports::ExitReports(EventLoop& loop, rpc::RpcEndpoint& rpc)
     : scope_(loop),
       registration_(
           rpc.Serve<ReportExitRequest>(scope_, [this](rpc::CallHeader, ReportExitRequest request) {
-            return AddReport(request.process, std::move(request.files));
+            const bool is_confirmed = request.process != ProcessToken::kNone;
+            return AddReport(is_confirmed ? request.process : request.unconfirmed_process,
+                             {is_confirmed, std::move(request.files)});
           })) {}
+
+bool ExitReports::HasExited(ProcessToken process) const {
+  const auto report = processes_.find(process);
+  return report != processes_.end() && report->second.is_exit_confirmed;
+}
 
 bool ExitReports::CopyFiles(ClusterMap& map) const {
   bool has_changed = false;
@@ -64,18 +83,19 @@ bool ExitReports::CopyFiles(ClusterMap& map) const {
     const auto report = processes_.find(node.fence.process);
     if (report == processes_.end() || inode_count >= kMaxMapInodeCount) continue;
     const size_t previous_count = node.fence.files.CountInodes();
-    AddFiles(report->second, node.fence.files);
+    AddFiles(report->second.files, node.fence.files);
     inode_count += node.fence.files.CountInodes() - previous_count;
     has_changed |= node.fence.files.CountInodes() > previous_count;
   }
   return has_changed;
 }
 
-Task<Result<rpc::EmptyResponse>> ExitReports::AddReport(ProcessToken process, ReportedFiles files) {
+Task<Result<rpc::EmptyResponse>> ExitReports::AddReport(ProcessToken process, Report added) {
   if (process == ProcessToken::kNone) co_return rpc::EmptyResponse{};
   const auto [report, is_new] = processes_.try_emplace(process);
   if (is_new) report_order_.push_back(process);
-  AddFiles(files, report->second);
+  report->second.is_exit_confirmed |= added.is_exit_confirmed;
+  AddFiles(added.files, report->second.files);
   report_added_.NotifyAll();
   if (report_order_.size() > kMaxNodeCount) {
     processes_.erase(report_order_.front());

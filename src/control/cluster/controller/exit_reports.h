@@ -18,20 +18,29 @@ namespace wutong::cluster {
 Task<> ReportProcessExit(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
                          ProcessToken process, ReportedFiles files = {});
 
+// Reports only the `files` of a process whose kernel may still have caches.
+Task<> ReportCrashedFiles(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                          ProcessToken process, ReportedFiles files);
+
 // The latest exits that were reported to this controller, whether or not it was active.
 class ExitReports {
  public:
   ExitReports(EventLoop& loop, rpc::RpcEndpoint& rpc);
 
-  bool HasExited(ProcessToken process) const { return processes_.contains(process); }
+  bool HasExited(ProcessToken process) const;
   // Gives the FenceRecords of `map` the reported files. Returns whether it has changed any.
   bool CopyFiles(ClusterMap& map) const;
   Condition& GetReportCondition() { return report_added_; }
 
  private:
-  Task<Result<rpc::EmptyResponse>> AddReport(ProcessToken process, ReportedFiles files);
+  struct Report {
+    bool is_exit_confirmed = false;
+    ReportedFiles files;
+  };
 
-  std::map<ProcessToken, ReportedFiles> processes_;
+  Task<Result<rpc::EmptyResponse>> AddReport(ProcessToken process, Report added);
+
+  std::map<ProcessToken, Report> processes_;
   std::deque<ProcessToken> report_order_;
   Condition report_added_;
   TaskScope scope_;
