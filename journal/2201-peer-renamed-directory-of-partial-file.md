@@ -21,3 +21,6 @@ A rename waits for the recoveries that are running, because their records do not
 During a failover, renames of directories wait for the recovery. A crashed job's temporary file or log keeps every directory above it from being renamed, until it is removed or released.
 
 **Limits.** No rename waits over 10 s for a recovery or for the index, so it misses the files of an unavailable group. Neither does it know of a crash before the fence.
+
+**What failed.** The first version judged each file by its inode alone, which it read without a lock. A node that had returned from a fence then refused its own directory for up to 2 s, until its next commit removed the old mark.
+The simulation's checker found that in a fresh seed. A refusal now takes the file's lock, which makes that node commit (`DirectoryIsUsableOnceAFencedNodeHasReturnedWithItsBuffer`).

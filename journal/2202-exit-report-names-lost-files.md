@@ -15,6 +15,7 @@ Conversely, a new file without a write, and up to 128 flushed files whose marks 
 
 `FenceRecord` is in the epoch of the fence, so a node that gets the dead node's lock has it. Each file's lock master then stores the loss, or removes the mark.
 The master, the node's next process and the caller of an `fsync` can all store one loss; `WriteLoss::crash_version` makes it count once. A write that fails later causes a further report.
+If the exit cannot end the lease, the files are reported alone, and can follow the fence.
 A controller of release 0.3.0 ignores the field, which leaves the earlier behaviour.
 
 **Tests.** `LostWriteTest.Reported*`, `CallThatWaitsForTheFenceSeesTheReportedLoss` and `NextMasterStoresTheReportedLoss`; `test_peer_knows_of_stores_that_node_drops_without_returning`, `test_peer_learns_of_write_that_fails_while_node_is_down`,

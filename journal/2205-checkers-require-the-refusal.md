@@ -6,7 +6,7 @@
 
 | Checker | Rule |
 | --- | --- |
-| The simulation's | If a read after a crash or a failed flush shows a slot as it was before an accepted write, no later `rename` or `link` of that inode may succeed, unless it may have been emptied. A directory may be refused only if such a file may have been below it. |
+| The simulation's | If a read after a crash or a failed flush shows a slot as it was before an accepted write, no later `rename` or `link` of that inode may succeed, unless it may have been emptied. A directory may be refused only if such a file may have been below it during the call. |
 | The campaign's | At the end, each slow writer's file gets an `fsync` and a `link`. Both must fail, and the file must be listed, if it lacks an accepted write. Neither may fail if it was closed. No `EIO` is excused in a contended tree, whose files are never written. |
 
 The simulation's workload has no `fsync`, so `LostWriteTest` alone covers that call there.

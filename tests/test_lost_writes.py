@@ -58,9 +58,23 @@ def list_lost_paths(mount, *options):
             if file["has_lost_writes"]}
 
 
+class WrongErrnoError(Exception):
+    """The only failure that the tests of open bugs expect."""
+
+
+def expect_wrong_errno(reason):
+    return pytest.mark.xfail(strict=True, raises=WrongErrnoError, reason=reason)
+
+
+def check_errno(expected_errno, function, *arguments):
+    if (actual_errno := get_errno(function, *arguments)) != expected_errno:
+        raise WrongErrnoError(f"{function.__name__}{arguments} gave errno {actual_errno}, "
+                              f"expected {expected_errno}")
+
+
 def check_no_new_name(path):
-    assert get_errno(os.rename, path, path.with_name("frame")) == errno.EIO
-    assert get_errno(os.link, path, path.with_name("link")) == errno.EIO
+    check_errno(errno.EIO, os.rename, path, path.with_name("frame"))
+    check_errno(errno.EIO, os.link, path, path.with_name("link"))
 
 
 def lose_write(cluster, name):
@@ -175,8 +189,8 @@ def test_refused_write_outlasts_second_crash_before_node_has_joined(cluster):
 
 @pytest.mark.parametrize("fault", [
     "crash", "stop",
-    pytest.param("power", marks=pytest.mark.xfail(
-        strict=True, reason="only the kernel that has lost power knew of the dirty pages"))])
+    pytest.param("power", marks=expect_wrong_errno(
+        "only the kernel that has lost power knew of the dirty pages"))])
 def test_peer_knows_of_stores_that_node_drops_without_returning(cluster, fault):
     peer, _, mount = cluster.mounts
     while True:
@@ -211,7 +225,7 @@ def test_peer_learns_of_write_that_fails_while_node_is_down(cluster):
     check_no_new_name(peer / "partial")
 
 
-@pytest.mark.xfail(strict=True, reason="no process sees a write to a mount that has ended")
+@expect_wrong_errno("no process sees a write to a mount that has ended")
 def test_peer_learns_of_write_that_fails_after_mount_has_ended(cluster):
     peer, _, mount = cluster.mounts
     with RemoteInterpreter(mount / "partial", "wb") as writer:
@@ -224,8 +238,8 @@ def test_peer_learns_of_write_that_fails_after_mount_has_ended(cluster):
 
 FAULTS_OF_UNUSED_MARKS = [
     pytest.param(crash_and_start, id="crash"),
-    pytest.param(cut_power, id="power", marks=pytest.mark.xfail(
-        strict=True, reason="the log does not show whether a write has followed the mark"))]
+    pytest.param(cut_power, id="power", marks=expect_wrong_errno(
+        "the log does not show whether a write has followed the mark"))]
 
 
 def pause_node_after(cluster, writer, expression, reset_expression):
@@ -247,7 +261,7 @@ def test_new_file_without_write_has_no_loss(cluster, fail_node):
         pause_node_after(cluster, writer, "bool(file := open(path, 'xb', 0))",
                          "bool(file.close() or os.unlink(path))")
         fail_node(cluster)
-        assert get_errno(os.rename, peer / "tile", peer / "frame") == 0
+        check_errno(0, os.rename, peer / "tile", peer / "frame")
     assert sync_file(peer / "frame") == 0
     assert list_lost_paths(peer) == set()
 
@@ -263,7 +277,7 @@ def test_flushed_file_after_a_sweep_over_open_files_has_no_loss(cluster, fail_no
             cluster, writer, "all(tile.write(b'b') for tile in files[:17])",
             "any(tile.write(b'a') and tile.write(b'a') and os.fsync(tile) for tile in files)")
         fail_node(cluster)
-        assert get_errno(os.rename, peer / "tile19", peer / "frame") == 0
+        check_errno(0, os.rename, peer / "tile19", peer / "frame")
         if fail_node is crash_and_start:
             assert writer.evaluate_expression(
                 "files[19].write(b'c') and files[19].close()") == "None"
@@ -405,11 +419,11 @@ def test_move_does_not_publish_copy_of_directory_with_partial_file(cluster):
     assert not (peer / "shot/partial").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells a copy from the read of a log or database")
+@expect_wrong_errno("nothing tells a copy from the read of a log or database")
 def test_copy_without_rename_does_not_publish_partial_file(cluster):
     mount = cluster.mounts[2]
     lose_write(cluster, "partial")
-    assert get_errno(shutil.copyfile, mount / "partial", mount / "frame") == errno.EIO
+    check_errno(errno.EIO, shutil.copyfile, mount / "partial", mount / "frame")
 
 
 def test_fsync_of_killed_caller_is_no_report(cluster):

@@ -260,6 +260,9 @@ TEST_F(HistoryCheckerTest, RenameOfADirectoryMayFailOnlyAboveALoss) {
   AddOperation(0, {.type = kCrash});
   AddOperation(1, rename);
   ExpectValid();
+  AddOperation(1, {.type = kUnlink, .name = {kDirectory, "link"}});
+  AddOperation(1, rename);
+  ExpectViolation("unexpected error");
 }
 
 TEST_F(HistoryCheckerTest, UnlinkedFileStaysOpenUnlessFenced) {

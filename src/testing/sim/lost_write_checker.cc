@@ -112,27 +112,70 @@ class FileChecker {
   std::vector<size_t> indexes_;
 };
 
-// The inodes that each name may ever have had.
-std::map<Name, std::set<fs::InodeNumber>> ListInodesByName(const History& history) {
-  std::map<Name, std::set<fs::InodeNumber>> inodes;
+// By name and inode: the latest order at which the name may have been given that inode.
+using Entries = std::map<Name, std::map<fs::InodeNumber, uint64_t>>;
+
+// A fence can repeat a create until its flush.
+uint64_t FindEffectEnd(const History& history, size_t index) {
+  const Operation& operation = history.operations[index];
+  if (operation.type != kCreate) return operation.end ? operation.end->order : UINT64_MAX;
+  for (const Operation& later : history.operations | std::views::drop(index + 1)) {
+    if (later.type == kFlush && later.open_index == index && later.end) return later.end->order;
+  }
+  return UINT64_MAX;
+}
+
+// The entries that may have existed at some time before the end of `call`.
+Entries ListEarlierEntries(const History& history, const Operation& call) {
+  Entries entries;
+  std::set<Name> unanswered_names;  // Only a later call can show the inode of such a name.
   std::vector<std::pair<Name, Name>> unanswered_moves;
-  for (const Operation& operation : history.operations) {
-    for (const auto& [name, inode] : operation.entries)
-      inodes[{operation.inode, name}].insert(inode);
-    if (operation.name.parent == 0 || operation.error != 0) continue;
-    inodes[operation.name].insert(operation.inode);
-    if (operation.type != kRename) continue;
-    inodes[operation.target].insert({operation.inode, operation.replaced_inode});
-    if (IsExchange(operation)) inodes[operation.name].insert(operation.replaced_inode);
-    if (operation.end) continue;
-    unanswered_moves.emplace_back(operation.name, operation.target);
-    if (IsExchange(operation)) unanswered_moves.emplace_back(operation.target, operation.name);
+  for (size_t index = 0; index < history.operations.size(); ++index) {
+    const Operation& operation = history.operations[index];
+    if (operation.error != 0) continue;
+    const bool is_earlier = operation.start.order < call.end->order;
+    const uint64_t end_order = FindEffectEnd(history, index);
+    const auto add_entry = [&](const Name& name, fs::InodeNumber inode) {
+      if (name.parent == 0 || inode == 0 || !(is_earlier || unanswered_names.contains(name)))
+        return;
+      entries[name][inode] = std::max(entries[name][inode], end_order);
+    };
+    for (const auto& [name, inode] : operation.entries) add_entry({operation.inode, name}, inode);
+    if (is_earlier && !operation.end) unanswered_names.insert({operation.name, operation.target});
+    if (operation.type != kRename) {
+      add_entry(operation.name, operation.inode);
+    } else if (operation.end) {
+      add_entry(operation.target, operation.inode);
+      if (IsExchange(operation)) add_entry(operation.name, operation.replaced_inode);
+      if (end_order < call.start.order) continue;
+      add_entry(operation.name, operation.inode);
+      add_entry(operation.target, operation.replaced_inode);
+    } else if (is_earlier) {
+      unanswered_moves.emplace_back(operation.name, operation.target);
+      if (IsExchange(operation)) unanswered_moves.emplace_back(operation.target, operation.name);
+    }
   }
   for (size_t pass = 0; pass < unanswered_moves.size(); ++pass) {
-    for (const auto& [source, target] : unanswered_moves)
-      inodes[target].merge(auto(inodes[source]));
+    for (const auto& [source, target] : unanswered_moves) {
+      for (const auto& [inode, order] : auto(entries[source])) entries[target][inode] = UINT64_MAX;
+    }
   }
-  return inodes;
+  return entries;
+}
+
+// The entries that may have existed during `call`.
+Entries ListPossibleEntries(const History& history, const Operation& call) {
+  Entries entries = ListEarlierEntries(history, call);
+  for (const Operation& removal : history.operations) {
+    if (!removal.IsSuccessful() || removal.end->order > call.start.order) continue;
+    const bool is_move = removal.type == kRename && removal.inode != removal.replaced_inode;
+    if (!is_move && removal.type != kUnlink && removal.type != kRemoveDirectory) continue;
+    for (const Name& name : {removal.name, removal.target}) {
+      std::erase_if(entries[name],
+                    [&](const auto& entry) { return entry.second < removal.start.order; });
+    }
+  }
+  return entries;
 }
 
 }  // namespace
@@ -156,15 +199,16 @@ std::vector<std::string> CheckLostWrites(const History& history) {
 }
 
 std::set<fs::InodeNumber> ListPossiblyMovedInodes(const History& history, const Operation& rename) {
-  std::map<Name, std::set<fs::InodeNumber>> inodes_by_name = ListInodesByName(history);
-  std::set<fs::InodeNumber> inodes = inodes_by_name[rename.name];
-  if (IsExchange(rename)) inodes.merge(auto(inodes_by_name[rename.target]));
-  for (size_t count = 0; std::exchange(count, inodes.size()) != inodes.size();) {
-    for (const auto& [name, children] : inodes_by_name) {
-      if (inodes.contains(name.parent)) inodes.insert(children.begin(), children.end());
+  const Entries entries = ListPossibleEntries(history, rename);
+  std::set<fs::InodeNumber> inodes;
+  for (size_t count = SIZE_MAX; std::exchange(count, inodes.size()) != inodes.size();) {
+    for (const auto& [name, children] : entries) {
+      if (name == rename.name || (IsExchange(rename) && name == rename.target) ||
+          inodes.contains(name.parent)) {
+        for (const auto& [inode, order] : children) inodes.insert(inode);
+      }
     }
   }
-  inodes.erase(0);
   return inodes;
 }
 

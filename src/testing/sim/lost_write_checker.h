@@ -11,7 +11,8 @@ namespace wutong::sim {
 // earlier accepted write.
 std::vector<std::string> CheckLostWrites(const History& history);
 
-// The inodes that `rename` may have been asked to move, and all that may have been below them.
+// The inodes that `rename` may have been asked to move, and all that may have been below them at
+// that time.
 std::set<fs::InodeNumber> ListPossiblyMovedInodes(const History& history, const Operation& rename);
 
 }  // namespace wutong::sim
