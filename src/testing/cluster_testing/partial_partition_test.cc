@@ -90,6 +90,13 @@ TEST_P(PartialPartitionTest, RelaysHeartbeatsOfNodesThatCannotReachController) {
   EXPECT_FALSE(cluster_.WaitUntil(lacks_lease, 2min));
 }
 
+TEST_P(PartialPartitionTest, NewProcessJoinsThroughRelayOfItsSavedMap) {
+  cluster_.Kill(4);
+  DropFrames(4, active_);
+  cluster_.Start(4);
+  EXPECT_TRUE(cluster_.WaitUntil([&] { return cluster_.IsReady(4); }, 10s));
+}
+
 TEST_P(PartialPartitionTest, RelaysCallsOfNodeThatReachesOnlyController) {
   for (size_t index = 0; index < 4; ++index) {
     if (index != active_) DropFrames(4, index);

@@ -20,6 +20,7 @@ namespace {
 
 constexpr size_t kMaxNameLength = 255;
 constexpr Duration kProbeRoundTime = 5s;
+constexpr Duration kSavedRelayDelay = 500ms;
 constexpr Duration kOldControllerRetryInterval = 3s;
 
 Result<> CheckOptions(const JoinOptions& options) {
@@ -81,13 +82,27 @@ Result<> CheckHistoryContinues(const JoinOptions& options, const Membership& mem
       previous->epoch, options.known_tick);
 }
 
+Task<> ProvideSavedRelaysAfterDelay(rpc::RpcEndpoint& rpc, MapStorage& storage) {
+  co_await Sleep(kSavedRelayDelay);
+  if (const auto map = co_await LoadPersistedMap(storage)) ProvideRelays(rpc, *map);
+}
+
+Task<Result<WatchMapResponse>> FetchMap(rpc::RpcEndpoint& rpc, ControllerLink& link,
+                                        const JoinOptions& options, uint64_t join_id) {
+  TaskScope scope(co_await GetCurrentLoop());
+  // The link to the active controller may be broken. A rejoining process has its relays already.
+  if (!options.previous_map && options.map_storage != nullptr) {
+    scope.Spawn(ProvideSavedRelaysAfterDelay(rpc, *options.map_storage));
+  }
+  co_return co_await link.Call({}, WatchMapRequest{.join_id = join_id});
+}
+
 // Returns nullptr if the node must try again.
 Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const JoinOptions& options,
                                                   uint64_t join_id, TimePoint start_time,
                                                   bool& has_reached_peers) {
   auto link = std::make_unique<ControllerLink>(rpc, options.controllers, options.keyring);
-  const WatchMapResponse fetched =
-      CO_TRY(co_await link->Call({}, WatchMapRequest{.join_id = join_id}));
+  const WatchMapResponse fetched = CO_TRY(co_await FetchMap(rpc, *link, options, join_id));
   ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(fetched.snapshot))));
   CO_TRY(CheckFeatureLevel(map, rpc::SupportedVersions::feature_levels));
   JoinRequest request{

@@ -80,4 +80,10 @@ void ProvideRelays(rpc::RpcEndpoint& rpc, Membership& membership) {
   rpc.SetRelaySource(selector);
 }
 
+void ProvideRelays(rpc::RpcEndpoint& rpc, const ClusterMap& map) {
+  const auto selector = std::make_shared<RelaySelector>(map);
+  selector->DetachMap();
+  rpc.SetRelaySource(selector);
+}
+
 }  // namespace wutong::cluster
