@@ -191,18 +191,18 @@ void FailureDetector::EvictReportedNodes(const ClusterMap& map, TimePoint now) {
   });
   if (CountDisjointReports(permanent_reports) >= kMinMassFailureCount &&
       !DetectDomainCut(map, permanent_reports, now)) {
-    congestion_end_ = now + kMassFailureDelay;
+    congestion_time_ = now;
   }
-  const bool is_congested = now < congestion_end_;
-  EvictSuspects(map, reports, kEvictionReportAge + (is_congested ? kMassFailureDelay : 0s), now);
+  EvictSuspects(map, reports, now);
 
   for (auto& [incarnation, member] : members_) member.oldest_report_start.reset();
-  if (is_congested) return;
   const auto is_settled = [this](Incarnation id) {
     return members_.at(id).is_evicted || kept_nodes_.contains(id);
   };
   for (const Report& report : reports) {
-    if (is_settled(report.reporter) || is_settled(report.peer)) continue;
+    if (is_settled(report.reporter) || is_settled(report.peer) || IsPartOfCongestion(report, now)) {
+      continue;
+    }
     for (const auto& [end, other] :
          {std::pair(report.reporter, report.peer), std::pair(report.peer, report.reporter)}) {
       if (is_ephemeral(other) && !is_ephemeral(end)) continue;
@@ -210,6 +210,11 @@ void FailureDetector::EvictReportedNodes(const ClusterMap& map, TimePoint now) {
       start = std::min(start.value_or(now), report.start);
     }
   }
+}
+
+bool FailureDetector::IsPartOfCongestion(const Report& report, TimePoint now) const {
+  return now < congestion_time_ + kMassFailureDelay &&
+         report.start < congestion_time_ + kReconnectTime;
 }
 
 size_t FailureDetector::CountEvictedCounterparts(NodeId node) const {
@@ -238,12 +243,13 @@ size_t FailureDetector::CountDependentGroups(const ClusterMap& map, NodeId node,
 }
 
 void FailureDetector::EvictSuspects(const ClusterMap& map, const std::vector<Report>& reports,
-                                    Duration eviction_age, TimePoint now) {
+                                    TimePoint now) {
   const std::set<Incarnation> previously_kept = std::exchange(kept_nodes_, {});
-  if (std::ranges::none_of(reports,
-                           [&](const Report& report) { return report.age >= eviction_age; })) {
-    return;
-  }
+  const auto is_due = [&](const Report& report) {
+    return report.age >=
+           kEvictionReportAge + (IsPartOfCongestion(report, now) ? kMassFailureDelay : 0s);
+  };
+  if (std::ranges::none_of(reports, is_due)) return;
   ReportGraph graph([&](Incarnation id) -> ReportGraph::NodeTraits {
     const Member& member = members_.at(id);
     const NodeRecord& node = map.nodes.at(member.node);
@@ -253,8 +259,8 @@ void FailureDetector::EvictSuspects(const ClusterMap& map, const std::vector<Rep
             .is_controller = member.is_controller,
             .evicted_counterpart_count = CountEvictedCounterparts(member.node)};
   });
-  for (const auto& [reporter, peer, start, age] : reports) {
-    if (age >= kMinReportAge) graph.AddReport(reporter, peer, /*is_due=*/age >= eviction_age);
+  for (const Report& report : reports) {
+    if (report.age >= kMinReportAge) graph.AddReport(report.reporter, report.peer, is_due(report));
   }
   while (const std::optional<Incarnation> suspect = graph.TakeSuspect()) {
     Member& member = members_.at(*suspect);

@@ -113,9 +113,10 @@ class FailureDetector {
   static size_t CountDisjointReports(const std::vector<Report>& reports);
   // The nodes that have not rejoined since they were evicted for their link to `node` only.
   size_t CountEvictedCounterparts(NodeId node) const;
-  // Evicts one end of each report that has reached `eviction_age`, or adds it to `kept_nodes_`.
-  void EvictSuspects(const ClusterMap& map, const std::vector<Report>& reports,
-                     Duration eviction_age, TimePoint now);
+  // Whether the report began during a congestion that has not ended, or has ended recently.
+  bool IsPartOfCongestion(const Report& report, TimePoint now) const;
+  // Evicts one end of each report that has lasted long enough, or adds it to `kept_nodes_`.
+  void EvictSuspects(const ClusterMap& map, const std::vector<Report>& reports, TimePoint now);
   // The groups of which no other responsive node has a complete replica.
   size_t CountDependentGroups(const ClusterMap& map, NodeId node, TimePoint now) const;
   void EvictNode(Member& member, std::vector<NodeId> unreached_peers, TimePoint now);
@@ -125,7 +126,7 @@ class FailureDetector {
   std::map<Incarnation, Member> members_;
   std::map<NodeId, Eviction> evictions_;
   std::set<Incarnation> kept_nodes_;  // Whose eviction was refused in the last round.
-  TimePoint congestion_end_;
+  TimePoint congestion_time_;         // When the reports last suggested one.
   // Until `cut_end_`, this domain's end of a report is evicted. Evictions on both sides of a cut
   // would take both replicas of some groups.
   std::string cut_domain_;

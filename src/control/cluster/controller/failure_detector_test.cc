@@ -38,6 +38,29 @@ TEST(FailureDetectorTest, EvictsLaterIfThreeUnrelatedPairsLoseContact) {
   EXPECT_EQ(CountEvictions(3, 15s), 3);
 }
 
+// Three pairs lose contact from 5 to 7 s. From 9 s on, incarnation 1 reports incarnation 2 again.
+TEST(FailureDetectorTest, CongestionThatHasEndedDelaysNoLaterEviction) {
+  constexpr Incarnation kLastIncarnation = 6;
+  const TimePoint start = TimePoint(1h);
+  ClusterMap map;
+  FailureDetector detector;
+  for (Incarnation id = 1; id <= kLastIncarnation; ++id) {
+    detector.AddIncarnation(id, id, false, start);
+    map.nodes[id].failure_domain = std::to_string(id);
+  }
+  for (Duration time = 0s; time <= 12500ms; time += kHeartbeatInterval) {
+    for (Incarnation id = 1; id <= kLastIncarnation; ++id) {
+      HeartbeatRequest request;
+      if ((time >= 5s && time <= 7s && id % 2 == 1) || (time >= 9s && id == 1)) {
+        request.silent_peers = {id + 1};
+      }
+      std::ignore = detector.RecordHeartbeat(id, request, start + time);
+    }
+    detector.EvictReportedNodes(map, start + time);
+  }
+  EXPECT_EQ(detector.ListExpired(start + 12500ms), std::vector<Incarnation>{2});
+}
+
 TEST(FailureDetectorTest, KeepsNodesWhileTheyAcceptManyConnections) {
   EXPECT_EQ(CountEvictions(1, 5s, 10), 1);
   EXPECT_EQ(CountEvictions(1, 5s, 100), 0);
