@@ -2,6 +2,8 @@
 // while they last.
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "runtime/combinators.h"
 #include "sim/fault_injector.h"
 
@@ -48,12 +50,16 @@ Task<> WriteAndDiscardBlock(node::IncarnationComponents& components, BlockNumber
 
 }  // namespace
 
-// One end of each link may be evicted. Every other node must continue.
+// If no storage node can relay for `node`, one end of each link may be evicted. Every other node
+// must continue.
 void FaultInjector::SustainBlockedLinks(size_t node) {
   constexpr Duration kMaxStall = 20s;
+  constexpr Duration kMaxRelayedStall = 6s;
   if (random_.GenerateBool()) node = farm_.FindActiveController().value();
   const Duration duration = random_.GenerateDuration(30s, 90s);
   const uint64_t directions = random_.SelectValue({1, 2, 3});
+  const Duration start_time = simulator_.GetTime();
+  const Incarnation last_incarnation = farm_.GetLatestMap().last_incarnation;
   std::set<size_t> peers;
   for (size_t peer = 0; peer < farm_.GetNodeCount(); ++peer) {
     if (peer == node || random_.GenerateBool()) continue;
@@ -62,6 +68,26 @@ void FaultInjector::SustainBlockedLinks(size_t node) {
     if ((directions & 2) != 0) BlockLink(peer, node, duration);
   }
   RunUntilFaultsEnd();
+
+  const auto is_relay = [&](size_t index) {
+    return index != node && !peers.contains(index) && farm_.HasDisk(index);
+  };
+  if (std::ranges::any_of(std::views::iota(size_t{0}, farm_.GetNodeCount()), is_relay)) {
+    Duration longest_call{};
+    for (const Operation& operation : workload_.GetHistory().operations) {
+      const Duration end_time = operation.end ? operation.end->time : simulator_.GetTime();
+      longest_call = std::max(longest_call, end_time - std::max(start_time, operation.start.time));
+    }
+    const cluster::ClusterMap& map = farm_.GetLatestMap();
+    const bool has_fence = map.last_incarnation != last_incarnation ||
+                           std::ranges::count(map.nodes | std::views::values, 0,
+                                              &cluster::NodeRecord::incarnation) > 0;
+    if (longest_call < kMaxRelayedStall && !has_fence) return;
+    return violations_.push_back(
+        fmt::format("leased_nodes_are_routable: node {} has no link to nodes {}: directions={} "
+                    "longest_call_ms={} has_fence={}",
+                    node, peers, directions, longest_call / 1ms, has_fence));
+  }
 
   std::set<size_t> stalled_nodes;
   for (const Operation& operation : workload_.GetHistory().operations) {
