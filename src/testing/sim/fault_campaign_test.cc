@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/safety_rules.h"
 #include "sim/fault_injector.h"
+#include "sim/history_checker.h"
 
 namespace wutong::sim {
 namespace {
@@ -139,8 +140,36 @@ TEST_F(FaultCampaignTest, DetectsLostUpdate) {
   EXPECT_TRUE(IsViolationFound("locks_held_until_recovery", "is not linearizable"));
 }
 
+// Runs the campaign's workload while one node after another is isolated until its fence.
+std::vector<std::string> CheckHistoryOfIsolations(uint64_t seed) {
+  constexpr size_t kIsolationCount = 10;
+  SimulatedFarm farm({.seed = seed, .node_count = 3});
+  RandomWorkload workload(farm);
+  sim_runtime::SimulatedNetwork& network = farm.GetSimulator().GetNetwork();
+  for (size_t index = 0; index < kIsolationCount; ++index) {
+    workload.StartBursts();
+    farm.GetSimulator().RunFor(farm.GetSimulator().GetRandom().GenerateDuration(10ms, 200ms));
+    network.SetIsolated(farm.GetMachine(index % farm.GetNodeCount()).GetNetwork(), true);
+    farm.GetSimulator().RunFor(5s);
+    network.Heal();
+    CHECK(farm.WaitUntilHealthy());
+  }
+  CHECK(workload.StopClients(2min));
+  const std::set<fs::InodeNumber> inodes = farm.RunTask(0, workload.ReadTree(0));
+  return CheckHistory(workload.GetHistory(), inodes);
+}
+
+// The random faults isolate a node at the right time in only about one seed of 1,000. Here, about
+// every second seed does.
 TEST_F(FaultCampaignTest, DetectsRollbackOfObservedChange) {
-  EXPECT_TRUE(IsViolationFound("durable_observations", "is not linearizable"));
+  const auto is_rollback_found = [](uint64_t seed) {
+    const ScopedRuleRemoval removal("durable_observations");
+    return testing::Value(CheckHistoryOfIsolations(seed),
+                          testing::Contains(testing::HasSubstr("is not linearizable")));
+  };
+  uint64_t seed = 1;
+  while (!is_rollback_found(seed)) ASSERT_LT(++seed, 100);
+  EXPECT_THAT(CheckHistoryOfIsolations(seed), testing::IsEmpty());
 }
 
 TEST_F(FaultCampaignTest, DetectsStaleKernelCache) {
