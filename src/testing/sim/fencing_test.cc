@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include "cluster/protocol.h"
 #include "sim/fault_test_fixture.h"
 
 namespace wutong::sim {
@@ -99,6 +100,54 @@ bool OverwriteInodeAfterFence() {
 
 TEST(FencingTest, StaleWriteChangesNoBlock) {
   ExpectRuleIsNeeded("fencing", OverwriteInodeAfterFence);
+}
+
+// Likewise, but the fenced node has no direct link to either replica.
+bool OverwriteInodeThroughRelayAfterFence() {
+  constexpr size_t kRelayedWriter = 7;
+  FaultTestFarm farm({.node_count = kRelayedWriter + 1, .diskless_node_count = 1});
+  const auto partition_writer = [&farm](size_t index) {
+    farm.GetSimulator().Partition(farm.GetMachine(kRelayedWriter), farm.GetMachine(index));
+  };
+  // A route to the controller would tell the writer of its fence before it has written.
+  const size_t controller = farm.FindActiveController().value();
+  fs::InodeNumber inode = 0;
+  std::vector<size_t> replicas{controller};
+  for (size_t index = 0; std::ranges::count(replicas, controller) > 0; ++index) {
+    const std::string path = fmt::format("/file{}", index);
+    farm.Call(index % kRelayedWriter, &PathClient::WriteFile, path, "contents");
+    inode = farm.Call(kPeer, &PathClient::GetAttributes, path).inode;
+    replicas = farm.ListReplicaIndexes(GetGroupId(inode));
+  }
+  cluster::Membership& writer = farm.GetMembership(kRelayedWriter);
+  for (const size_t index : replicas) {
+    partition_writer(index);
+    farm.StartTask(kRelayedWriter, writer.Call(farm.GetMembership(index).GetNodeId(),
+                                               cluster::ReachabilityProbeRequest{}));
+  }
+  farm.RunFor(2s);
+  EXPECT_EQ(farm.GetMetric(kRelayedWriter, "rpc_relayed_peers"), replicas.size());
+  farm.GetMachine(kRelayedWriter).Pause();
+  partition_writer(controller);
+  farm.RunFor(kPauseTime);
+  farm.GetMachine(kRelayedWriter).Resume();
+
+  const Version version = farm.GetMembership(kPeer).GetVersionClock().IssueVersion() + kGiB;
+  block::BlockClient& blocks = *farm.GetNode(kRelayedWriter)->GetIncarnation()->block_client;
+  writer.GetScope().Spawn([](block::BlockClient& blocks, Block block) -> Task<> {
+    std::ignore = co_await blocks.Write(std::vector{std::move(block)});
+  }(blocks, MakeTombstone({inode, 1}, version)));
+  farm.RunFor(1s);
+  return std::ranges::all_of(replicas, [&](size_t index) {
+    const bool is_rejected = farm.GetMetric(index, "block_fenced_writes_rejected_total") > 0;
+    const bool is_present = farm.RunTask(index, farm.GetStore(index).Read({inode}))->IsPresent();
+    EXPECT_EQ(is_present, is_rejected);
+    return is_present;
+  });
+}
+
+TEST(FencingTest, StaleWriteThroughRelayChangesNoBlock) {
+  ExpectRuleIsNeeded("fencing", OverwriteInodeThroughRelayAfterFence);
 }
 
 // The stale writes then reach the check of their versions.
