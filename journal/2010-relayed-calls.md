@@ -1,6 +1,6 @@
 # Calls go around a broken link
 
-**Status.** A design with a measured prototype; the product is unchanged. Commit 30924c1f has the prototype, and the next commit reverts it. Sections say what is measured and what is only reasoned.
+**Status.** A design with a measured prototype. Entries [2241](2241-tunnels-around-broken-links.md) and [2242](2242-demotion-and-eviction-for-links.md) say what was built. Commit 30924c1f has the prototype, and the next commit reverts it. Sections say what is measured and what is only reasoned.
 [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
 
 **Decision.** A caller whose path is silent sends its calls through a third node. A node with many broken links is demoted, and stays a member. Eviction remains only for a node to which no path works.
