@@ -24,3 +24,4 @@ A listing has more holders to collect from, because the final name's lock stays 
 
 **Tests.** `WrongHintChangesNoResult` has a missing rename, another file, another directory, and links that come and go. `PiggybackFaultTest` reads a hinted name during each fault, before and after its rename.
 In a build that gave random hints on small clusters, 1,200 seeds passed with 3,606 wrong hints; without the check of the recorded name, 20 of 64 failed. The campaign gives few right hints, because it rarely publishes by rename.
+On 44 real nodes, 8,000 publishes raced two polling nodes, with renames back and links that were removed again; about 42,000 lookups used a hint, and no checked result was wrong.
