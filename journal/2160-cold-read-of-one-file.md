@@ -33,7 +33,10 @@ The coefficient 3 lies between the two that were measured.
 
 On 130 one-core machines, in one run each, half had read 64 MiB after 2.36 s instead of the 2.98 s of release 0.3.0, and the last after 3.88 instead of 5.14 s. That run has other changes too.
 A reader made 12 calls to replicas and opened 12 connections. The node and the network's tunnel used about 0.75 s of its core.
-On 16 nodes of one machine, the shared read of `bench suite stream` stayed the same in three alternating runs: 4,151 (3,624–4,388) against 4,142 (2,301–4,296) MiB/s. Files over 1 GiB were not measured.
+On 16 nodes of one machine, the shared read of `bench suite stream` stayed the same in three alternating runs: 4,151 (3,624–4,388) against 4,142 (2,301–4,296) MiB/s.
+
+**Long files keep the trees of single blocks.** With segments, 24 simulated readers of 3 GiB took 2.28 times one reader's time instead of 1.73. They missed 28,622 times at peers instead of 8,592, probably because they drift apart.
+At 1 GiB, the ratios were 1.78 and 1.74, or 1.78 and 1.66 with the default memory. So segments end at 1 GiB, and the replicas of a longer file still answer one call per block and reader.
 
 **Cost.** Where messages are free, segments lose a little. 64 readers of 1 GiB on 10 Gbit/s took 1.78 times one reader's time instead of 1.67, with 153 calls to replicas each instead of 1,024.
 400 readers of 64 MiB on the unequal links took 4.22 instead of 4.10 s. A slow reader now delays its subtree for a segment, and a parent can fetch up to 16 MiB that only its children need.

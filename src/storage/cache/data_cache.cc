@@ -9,6 +9,9 @@ constexpr size_t kMaxRecentWriteCount = 64;
 // A later lookup of the file is more likely for a listing than for a read.
 constexpr Duration kRecentWriteLifetime = 500ms;
 constexpr Duration kMaxStreamPause = 1s;
+// The readers of a longer stream drift apart until parents evict blocks before their children's
+// requests. The trees of single blocks adapt to that sooner than those of segments.
+constexpr uint64_t kMaxSegmentedStreamSize = kGiB;
 
 }  // namespace
 
@@ -127,7 +130,7 @@ uint64_t DataCache::EstimateStreamSize(uint64_t file_size) {
 Task<Result<Block>> DataCache::FetchSlice(CachedSlice& entry, FilePosition position) {
   if (is_cooperative_) {
     const uint64_t stream_size = EstimateStreamSize(position.file_size);
-    if (segment_trees_.UsesTree(entry.size, position)) {
+    if (stream_size <= kMaxSegmentedStreamSize && segment_trees_.UsesTree(entry.size, position)) {
       block::Redirect redirect =
           co_await segment_trees_.FindRedirect(entry.slice.number, position, stream_size);
       if (auto block = co_await FetchFromPeers(entry, std::move(redirect), position)) {
