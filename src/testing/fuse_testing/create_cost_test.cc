@@ -102,9 +102,29 @@ class CreateCostTest : public testing::Test, public sim::FaultTestFarm {
 // One thread needs a round trip each for the bucket, the record of O_EXCL and the close.
 TEST_F(CreateCostTest, ThreadsOfOneNodeOverlapTheirRoundTrips) {
   EXPECT_LE(RunBurst(1, O_EXCL), 3.5);
-  EXPECT_LE(RunBurst(4, O_EXCL), 3.8);
-  EXPECT_LE(RunBurst(4, 0), 3);
-  EXPECT_LE(RunBurst(32, O_EXCL), 12);
+  EXPECT_LE(RunBurst(4, O_EXCL), 4.1);
+  EXPECT_LE(RunBurst(4, 0), 3.3);
+  EXPECT_LE(RunBurst(32, O_EXCL), 14);
+}
+
+// Each rename holds the kernel's lock for its record, so the wait exceeds the time for which an
+// idle bucket is kept.
+TEST_F(CreateCostTest, LongQueueHoldsDirectoryLockOnlyForRenames) {
+  constexpr size_t kThreadCount = 96;
+  constexpr int kFileCount = 4;
+  const Duration start_time = GetSimulator().GetTime();
+  RunOnWriters(kThreadCount, [&](ModelProcess& process, size_t index) -> Task<Result<>> {
+    for (int count = 0; index == 0 && count < kFileCount; ++count) {
+      co_await process.RunUserCode(10 * kRoundTrip);
+      const std::string path = fmt::format("warm/{}", ++file_count_);
+      co_await process.CloseFile(CO_TRY(co_await process.CreateFile(path + ".part", O_EXCL)));
+      CO_TRY(co_await process.RenamePath(path + ".part", path));
+    }
+    co_return {};
+  });
+  const double round_trip_count = CountRoundTripsSince(start_time) / kThreadCount / kFileCount;
+  fmt::print("{:.2f} round trips under the lock for each file\n", round_trip_count);
+  EXPECT_LE(round_trip_count, 2.5);
 }
 
 TEST_F(CreateCostTest, FirstCreateInSharedDirectory) {

@@ -71,6 +71,8 @@ struct CachedInode : IntrusiveListHook {
   Semaphore prefetch_mutex;          // Held while `buckets` is loaded in the background.
   uint64_t shared_lookup_count = 0;  // Under IX.
   IntrusiveList<BucketRequest> bucket_requests;
+  // The bucket and the time of each recent PrefetchCreatedName whose lookup has not arrived.
+  std::vector<std::pair<BlockNumber, TimePoint>> expected_lookups;
   bool has_all_buckets = false;  // A bucket that is not in `buckets` is empty.
   DirectoryTimeState time;
   TimePoint last_write_lock_time;  // When an operation last locked the directory to change it.

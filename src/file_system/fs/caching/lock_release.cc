@@ -116,7 +116,7 @@ void CacheGrantedBlock(Session& session, uint64_t tag, const Block& block) {
     CacheAttachedData(session, block.range.first);
     return;
   }
-  session.idle_locks.Push(block.range.first);
+  ScheduleBucketRelease(session, tag, block.range.first);
   // A change made under X on the directory may not have been staged.
   if (session.log.HasPendingBlocks({block.range.first, 1})) return;
   const std::shared_ptr<CachedInode> directory = session.inodes.Find(tag);

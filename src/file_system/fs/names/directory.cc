@@ -14,6 +14,10 @@ namespace {
 
 // A node that publishes a single file needs only one or two of the stripes.
 constexpr uint64_t kConnectLookupCount = 3;
+// A caller that has waited this long for a directory's kernel lock postpones the release of
+// buckets.
+constexpr Duration kMinLongWaitTime = 100ms;
+constexpr Duration kMaxReleaseDelay = 4s;
 
 std::optional<StoredEntry> CopyEntry(const Bucket& bucket, const std::string& name) {
   const StoredEntry* entry = bucket.FindEntry(name);
@@ -76,6 +80,32 @@ Task<> PrefetchAbsentBucket(Session& session, LockedInode directory, BlockNumber
   request.prefetch_end->Set();
 }
 
+void RemoveExpiredLookups(const Session& session, CachedInode& directory) {
+  const TimePoint min_time = session.loop.GetTime() - kMaxReleaseDelay;
+  std::erase_if(directory.expected_lookups,
+                [min_time](const auto& lookup) { return lookup.second < min_time; });
+}
+
+// Returns the time of the oldest hint that may still be followed by its lookup.
+std::optional<TimePoint> FindOldestExpectedLookup(Session& session, InodeNumber directory) {
+  const std::shared_ptr<CachedInode> cached = session.inodes.Find(directory);
+  if (!cached) return std::nullopt;
+  RemoveExpiredLookups(session, *cached);
+  if (cached->expected_lookups.empty()) return std::nullopt;
+  return cached->expected_lookups.front().second;
+}
+
+Task<> ReleaseBucketAfterLongWaits(Session& session, InodeNumber directory, BlockNumber number) {
+  const TimePoint deadline = session.loop.GetTime() + kMaxReleaseDelay;
+  for (Duration delay = kMinLongWaitTime; session.loop.GetTime() < deadline;
+       delay = Session::kIdleLockHoldTime) {
+    co_await Sleep(delay);
+    const std::optional<TimePoint> time = FindOldestExpectedLookup(session, directory);
+    if (!time || session.loop.GetTime() < *time + kMinLongWaitTime) break;
+  }
+  session.idle_locks.Push(number);
+}
+
 // Removes the last component from `path`, and returns it.
 std::string_view ExtractLastName(std::string_view& path) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
@@ -85,6 +115,11 @@ std::string_view ExtractLastName(std::string_view& path) {
 }
 
 }  // namespace
+
+void ScheduleBucketRelease(Session& session, InodeNumber directory, BlockNumber number) {
+  if (!FindOldestExpectedLookup(session, directory)) return session.idle_locks.Push(number);
+  session.membership.GetScope().Spawn(ReleaseBucketAfterLongWaits(session, directory, number));
+}
 
 void PrefetchCreatedName(Session& session, InodeNumber directory, std::string_view path) {
   const std::string_view name = ExtractLastName(path);
@@ -101,10 +136,11 @@ void PrefetchCreatedName(Session& session, InodeNumber directory, std::string_vi
     return;
   }
   const BlockNumber number = GetBucketNumber(locked->GetInode(), name);
-  if (locked->cached->buckets.contains(number) ||
-      std::ranges::count(locked->cached->bucket_requests, number, &BucketRequest::number) > 0) {
-    return;
-  }
+  CachedInode& cached = *locked->cached;
+  if (std::ranges::count(cached.bucket_requests, number, &BucketRequest::number) > 0) return;
+  RemoveExpiredLookups(session, cached);
+  cached.expected_lookups.emplace_back(number, session.loop.GetTime());
+  if (cached.buckets.contains(number)) return;
   session.membership.GetScope().Spawn(PrefetchAbsentBucket(session, *std::move(locked), number));
 }
 
@@ -116,6 +152,8 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
     cached.time.estimate_use = EstimateUse::kPathWalk;
   }
   const BlockNumber number = GetBucketNumber(cached.inode, name);
+  std::erase_if(cached.expected_lookups,
+                [number](const auto& lookup) { return lookup.first == number; });
   if (const std::shared_ptr<Event> end = FindPrefetchEnd(cached, number)) co_await end->Wait();
   if (const auto bucket = cached.buckets.find(number); bucket != cached.buckets.end()) {
     co_return CopyEntry(*bucket->second, name);

@@ -25,6 +25,10 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
 // absent, so that the lookup and the create need no message for it. Takes no lock on the directory.
 void PrefetchCreatedName(Session& session, InodeNumber directory, std::string_view path);
 
+// Call at the grant of a bucket. It is released when idle, but not while callers wait long for the
+// kernel's lock of `directory`: each would then request its buckets again under that lock.
+void ScheduleBucketRelease(Session& session, InodeNumber directory, BlockNumber number);
+
 // Returns the record of the latest provisional change that the entry or absence of `name` depends
 // on.
 wal::Sequence GetEntrySequence(const Session& session, const CachedInode& directory,

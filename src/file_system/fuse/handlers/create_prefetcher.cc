@@ -21,6 +21,7 @@ void CreatePrefetcher::RecordCompletion(const Request& request) {
   if (request.header.opcode == FUSE_CREATE) {
     RecordCreate(request);
   } else if (request.header.opcode == FUSE_LOOKUP) {
+    inspected_ids_.erase(request.call->thread_id);  // Its hint would come too late.
     if (now < request.start_time + kMinSlowLookupDuration) return;
     const auto activity = activities_.find(request.inode);
     if (activity != activities_.end()) activity->second.slow_lookup_time = now;
@@ -76,8 +77,7 @@ bool CreatePrefetcher::MayBeLocked(fs::InodeNumber directory) const {
 Task<> CreatePrefetcher::PrefetchName(ThreadId thread_id, fs::InodeNumber directory) {
   if (thread_id == ThreadId::kInvisible || !inspected_ids_.insert(thread_id).second) co_return;
   const std::string path = co_await context_.processes.ReadCreatedPath(thread_id);
-  inspected_ids_.erase(thread_id);
-  context_.file_system.PrefetchCreate(directory, path);
+  if (inspected_ids_.erase(thread_id) > 0) context_.file_system.PrefetchCreate(directory, path);
 }
 
 }  // namespace wutong::fuse

@@ -153,7 +153,7 @@ Task<bool> LinuxProcessInspector::IsRemovingUnmountedName(ThreadId thread_id, st
 }
 
 Task<std::string> LinuxProcessInspector::ReadCreatedPath(ThreadId thread_id) {
-  constexpr Duration kMaxRetryDelay = 2ms;
+  constexpr Duration kMaxRetryDelay = 10ms;  // On a busy core, the thread waits for a time slice.
   for (Duration delay = 100us;; delay *= 4) {
     std::optional<std::string> path =
         co_await workers_.RunFunction(kProcesses, std::optional(std::string()),
