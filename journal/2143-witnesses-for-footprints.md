@@ -25,8 +25,8 @@ Entry 2014 rejected witnesses because one that restarts loses its state. Here th
 
 **Result.** In the same test on real processes, those publishes take 0.104 and 0.005 s.
 
-**Cost.** After a slow answer, the node has no footprint for 10 to 20 s. A footprint is now also lost if its three witnesses all fail or restart: calculated as 0.1% for the loss of a random tenth, and certain if every storage node restarts
-while the controllers survive. A master makes one more call for each group and unavailable log.
+**Cost.** After a slow answer, the node has no footprint for 10 to 20 s. A footprint is now also lost if its three witnesses all fail or restart: calculated as 0.1% for the loss of a random tenth.
+A master makes one more call for each group and unavailable log.
 
 **What remains.** A change still waits while the controller and a witness are both silent, and below feature level 4. A failover of the controller after the event loses the footprints.
 A writer of about 16 shared directories still overflows. Higher limits would double the main job's declarations, so they were left.

@@ -39,11 +39,6 @@ class UnavailableLog {
   FaultTestFarm& GetFarm() { return farm_; }
   size_t GetPeer() const { return peer_; }  // Not the active controller.
   size_t GetVictim() const { return victim_; }
-  size_t FindBystander() const {
-    size_t index = 3;
-    while (IsLost(index)) ++index;
-    return index;
-  }
 
   // Returns a path in a new shared directory, whose groups all stay available. Either its bucket
   // or the directory's inode loses its master.
@@ -87,13 +82,16 @@ class UnavailableLog {
     farm_.SetIsolated(victim_, false);
   }
 
-  // Only the controllers keep their memory. All but the victim and its partner start again.
-  void CrashAllStorageNodes() {
-    for (size_t index = 3; index < farm_.GetNodeCount(); ++index) farm_.KillNode(index);
-    for (size_t index = 3; index < farm_.GetNodeCount(); ++index) {
-      if (!IsLost(index)) farm_.StartNode(index);
+  bool IsBystander(size_t index) const { return index >= 3 && !IsLost(index); }
+
+  // One at a time, because a controller that loses most nodes ends its term.
+  void RestartBystanders() {
+    for (size_t index = 0; index < farm_.GetNodeCount(); ++index) {
+      if (!IsBystander(index)) continue;
+      farm_.KillNode(index);
+      farm_.StartNode(index);
+      farm_.RunFor(10s);
     }
-    farm_.RunFor(20s);
   }
 
   void RestorePower() {
@@ -149,16 +147,20 @@ TEST(FootprintTest, NewControllerLearnsFootprints) {
   EXPECT_TRUE(CanPublishInOtherDirectory(/*min_disk_count=*/0, /*changes_term=*/true));
 }
 
-// The node that returns becomes a master before its own tracker has started.
+// The first replica of a group to return becomes its master before its own tracker has started.
 TEST(FootprintTest, ReturningNodeUsesFootprint) {
   UnavailableLog scenario;
   FaultTestFarm& farm = scenario.GetFarm();
-  const size_t index = scenario.FindBystander();
+  GroupId group = 0;
+  const auto is_bystander = [&](size_t index) { return scenario.IsBystander(index); };
+  while (!std::ranges::all_of(farm.ListReplicaIndexes(group), is_bystander)) ++group;
+  const std::vector<size_t> replicas = farm.ListReplicaIndexes(group);
+  for (const size_t index : replicas) farm.KillNode(index, /*is_power_loss=*/true);
   scenario.CutPower();
-  farm.KillNode(index);
-  farm.StartNode(index);
-  farm.RunFor(20s);
-  EXPECT_GT(farm.GetMetric(index, "lock_loaded_footprints_total"), 0);
+  for (const size_t index : replicas) farm.StartNode(index);
+  fs::NodeFileSystem& reader = farm.GetFileSystem(UnavailableLog::kReader);
+  EXPECT_TRUE(scenario.ReturnsSoon(farm.StartTask(
+      UnavailableLog::kReader, reader.ReadMetadataBlock(MakeBlockNumber(group, 7)))));
 }
 
 TEST(FootprintTest, UnusedEntryExpires) {
@@ -298,7 +300,8 @@ TEST(FootprintTest, InvalidationSurvivesCrashOrFenceAtEachStep) {
 TEST(FootprintTest, RestartedWitnessesConfirmNothing) {
   WriteWithoutController write;
   ASSERT_TRUE(write.ReturnsWithin(200ms));
-  write.GetScenario().CrashAllStorageNodes();
+  write.GetScenario().CutPower();
+  write.GetScenario().RestartBystanders();
   EXPECT_TRUE(write.ReadsFile());
 }
 
