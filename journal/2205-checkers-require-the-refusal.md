@@ -10,5 +10,6 @@
 | The campaign's | At the end, each slow writer's file gets an `fsync` and a `link`. Both must fail, and the file must be listed, if it lacks an accepted write. Neither may fail if it was closed. No `EIO` is excused in a contended tree, whose files are never written. |
 
 The simulation's workload has no `fsync`, so `LostWriteTest` alone covers that call there.
+With the refusal removed from the product, 2 of 1,000 random seeds fail: few rename such a file and then read it. No such experiment was run for the campaign.
 
 **Tests.** `HistoryCheckerTest.LinkMustFailIfAReadShowsALostWrite`, `RenameOfADirectoryMayFailOnlyAboveALoss`, `test_lost_write_must_fail_and_closed_file_must_not` and `test_rename_in_contended_tree_never_has_lost_writes`.
