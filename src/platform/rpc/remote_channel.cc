@@ -1,5 +1,7 @@
 #include "rpc/remote_channel.h"
 
+#include <algorithm>
+
 namespace wutong::rpc {
 
 void RemoteChannel::StartCall(PendingCall& call) {
@@ -34,9 +36,13 @@ Task<Result<>> RemoteChannel::ExchangeFrames(PeerLink link) {
 }
 
 void RemoteChannel::SendOrQueueFrame(const CallPrefix& prefix, const Encoder& body) {
-  const bool may_send = body.GetSize() < kLargeMessageSize
-                            ? queue_.empty() || std::holds_alternative<ResponsePrefix>(prefix)
-                            : queue_.empty() && !HasOverdueFrame() && window_.IsOpen();
+  const auto is_request = [](const CallPrefix& frame_prefix) {
+    return std::holds_alternative<RequestPrefix>(frame_prefix);
+  };
+  const bool may_send =
+      body.GetSize() < kLargeMessageSize
+          ? !is_request(prefix) || std::ranges::none_of(queue_, is_request, &QueuedFrame::prefix)
+          : queue_.empty() && !HasOverdueFrame() && window_.IsOpen();
   // A node that waits for a map cannot use its lease renewals, and would be fenced.
   if (may_send || channel_ == Channel::kControl) return SendMessage(prefix, body);
   queue_.push_back({prefix, body});

@@ -59,6 +59,8 @@ class RemoteChannel final : public CallChannel,
 
   // Incremented by the SilenceMonitor in whose list this channel is. Each frame resets it.
   int silent_interval_count = kNotSilent;
+  // Until then, no further call of another channel may use this connection.
+  TimePoint next_shared_call_time = TimePoint::min();
 
  private:
   struct QueuedFrame {
@@ -66,7 +68,7 @@ class RemoteChannel final : public CallChannel,
     Encoder body;
   };
 
-  // Requests keep their order. A small response may overtake other frames.
+  // Requests keep their order. Otherwise a small frame overtakes the queued ones.
   void SendOrQueueFrame(const CallPrefix& prefix, const Encoder& body);
   void SendMessage(const CallPrefix& prefix, const Encoder& body);
   bool HasOverdueFrame() const {

@@ -140,6 +140,9 @@ class NetworkRpcEndpoint final : public RpcEndpoint, private ChannelPool {
                                     const Encoder& body, CallOptions options) override {
     CO_TRY(ValidateMessageSize(body));
     const TimePoint deadline = loop_.ComputeDeadline(options.timeout);
+    if (options.may_use_foreground && ReserveForegroundConnection(address, options.channel)) {
+      options.channel = Channel::kForeground;
+    }
     PendingCall call({++last_call_id_, method, header, options.channel}, body);
     SelectChannel(address, options.channel).StartCall(call);
     if (!call.result) co_await call.completed.WaitUntil(deadline);
@@ -151,6 +154,16 @@ class NetworkRpcEndpoint final : public RpcEndpoint, private ChannelPool {
   std::shared_ptr<void> ServeEncoded(MethodId method, TaskScope& scope,
                                      EncodedHandler handler) override {
     return dispatcher_.Register(method, scope, std::move(handler));
+  }
+
+  // Returns whether a call of `channel` takes the foreground connection. A second call within
+  // kIdleTime does not, because a connection of its own is then likely to be used again.
+  bool ReserveForegroundConnection(const Address& address, Channel channel) {
+    if (FindChannel(address, channel)) return false;
+    const std::shared_ptr<RemoteChannel> foreground = FindChannel(address, Channel::kForeground);
+    if (!foreground || loop_.GetTime() < foreground->next_shared_call_time) return false;
+    foreground->next_shared_call_time = loop_.ComputeDeadline(kIdleTime);
+    return true;
   }
 
   CallChannel& SelectChannel(const Address& address, Channel channel) {

@@ -51,6 +51,9 @@ struct CallHeader {
 struct CallOptions {
   Channel channel = Channel::kForeground;
   Duration timeout = Duration::max();
+  // For a call that needs no order, and moves at most one block. If `channel` has no connection,
+  // an isolated call takes the foreground one instead of paying for a handshake.
+  bool may_use_foreground = false;
 };
 
 struct Route {

@@ -144,6 +144,57 @@ TEST_F(RpcTest, OpensOneConnectionPerChannel) {
   EXPECT_EQ(client_machine.GetMetrics().GetValue("rpc_connection_attempts_total"), 2);
 }
 
+constexpr CallOptions kIsolatedRead{.channel = Channel::kBulk, .may_use_foreground = true};
+
+TEST_F(RpcTest, OnlyRepeatedReadsOpenBulkConnection) {
+  const int64_t& attempt_count =
+      client_machine.GetMetrics().GetValue("rpc_connection_attempts_total");
+  ASSERT_TRUE(Call({}));
+  for (int i = 0; i < 3; ++i) {
+    simulator.RunFor(20s);
+    ASSERT_TRUE(Call({.padding_size = kMiB}, kIsolatedRead));
+  }
+  EXPECT_EQ(attempt_count, 1);
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(Call({.padding_size = kMiB}, kIsolatedRead));
+  EXPECT_EQ(attempt_count, 2);
+}
+
+Task<> ReadPayload(RpcEndpoint& client, Address address, CallOptions options, bool& is_done) {
+  is_done =
+      (co_await client.Call(address, {}, EchoRequest{.padding_size = kMiB}, options)).has_value();
+}
+
+TEST_F(RpcTest, SmallRequestOvertakesResponseThatWaitsForSendWindow) {
+  sim_runtime::SimulatedMachine& reader_machine = simulator.AddMachine();
+  RpcEndpoint& reader =
+      reader_machine.Adopt(CreateRpcEndpoint(reader_machine, reader_machine.GetNetwork(),
+                                             reader_machine.GetAddress(), "", nullptr)
+                               .value());
+  const auto reader_registration = reader.Serve<EchoRequest>(
+      reader_machine.GetScope(), [](CallHeader, EchoRequest request) -> ResponseTask<EchoRequest> {
+        co_return request.payloads;
+      });
+  reader.PrepareConnection(address);
+  server_machine.GetNetwork().SetBandwidth(20 * kMiB, 0);
+  // Each of these endpoints waits for the server's window before `reader` does.
+  std::array<bool, 100> are_other_reads_done{};
+  for (bool& is_done : are_other_reads_done) {
+    RpcEndpoint& other =
+        client_machine.Adopt(CreateRpcClient(client_machine, client_machine.GetNetwork(), nullptr));
+    client_machine.GetScope().Spawn(ReadPayload(other, address, {Channel::kBulk}, is_done));
+  }
+  simulator.RunFor(100ms);
+  bool is_read_done = false;
+  reader_machine.GetScope().Spawn(ReadPayload(reader, address, kIsolatedRead, is_read_done));
+  simulator.RunFor(100ms);
+  EXPECT_TRUE(
+      simulator.RunTask(server_machine, server->Call(reader.GetAddress(), {}, EchoRequest{})));
+  EXPECT_FALSE(is_read_done);
+  simulator.RunFor(10s);
+  EXPECT_TRUE(is_read_done);
+  EXPECT_EQ(reader_machine.GetMetrics().GetValue("rpc_connection_attempts_total"), 1);
+}
+
 TEST_F(RpcTest, ForegroundConnectionCarriesCallsInBothDirections) {
   const Address peer_address = client_machine.GetAddress();
   client = CreateRpcEndpoint(client_machine, client_machine.GetNetwork(), peer_address, "", nullptr)

@@ -297,7 +297,10 @@ class BlockClientImpl final : public BlockClient {
   Task<> CompleteBulkRead(NodeId node, Request request,
                           std::shared_ptr<PendingResponse<Response>> call) {
     const TimePoint start_time = membership_.GetLoop().GetTime();
-    call->response.emplace(co_await CallReplica(node, std::move(request), {rpc::Channel::kBulk}));
+    const rpc::CallOptions options{
+        .channel = rpc::Channel::kBulk,
+        .may_use_foreground = !std::is_same_v<Request, ScanBlocksRequest>};
+    call->response.emplace(co_await CallReplica(node, std::move(request), options));
     read_windows_[node].EndRead(membership_.GetLoop().GetTime() - start_time);
     call->completed.NotifyAll();
   }
