@@ -11,7 +11,8 @@ import time
 
 import pytest
 
-from local_cluster import list_descendants, run_wutong, wait_for_watchdog_start, wait_until
+from local_cluster import (list_descendants, poll_until, run_wutong, wait_for_watchdog_start,
+                           wait_until)
 from posix_support import get_errno
 from remote_interpreter import RemoteInterpreter
 
@@ -408,6 +409,39 @@ def test_move_does_not_publish_copy_of_partial_file(cluster):
     assert (other_peer / "partial").read_bytes() == b"old"
     run_wutong("interrupted", "--release", peer / "partial")
     assert (mount / "partial").read_bytes() == b"old"
+
+
+def test_move_whose_rename_a_crash_aborts_does_not_publish_copy(cluster):
+    def count_renames():
+        statistics = run_wutong("stats", "--json", "--config", cluster.get_config_path(2)).stdout
+        return json.loads(statistics)["fuse_rename_requests_total"]
+
+    peer, _, mount = cluster.mounts
+    (mount / "frame").write_bytes(b"good")
+    (mount / "partial").write_bytes(b"head")
+    with RemoteInterpreter(mount / "partial", "ab") as writer:
+        assert writer.evaluate_expression("bool(__import__('shutil'))") == "True"
+        assert writer.evaluate_expression("file.write(b'tail' * 100_000)") == "400000"
+        with cluster.keep_nodes_paused(0, 1):
+            writer.send_expression(f"bool(__import__('shutil').move(path, '{mount}/frame'))")
+            poll_until(lambda: count_renames() > 0, timeout=2)  # Or the lease has ended first.
+            cluster.kill_nodes(2)
+        cluster.start_node(2)
+        result = writer.read_result()
+    # On a slow machine, the write's commit can precede the pause.
+    assert (result, (peer / "frame").read_bytes()) in (("EIO", b"good"),
+                                                       ("True", b"head" + b"tail" * 100_000))
+
+
+@expect_wrong_errno("the inode names only the directory of its newest link")
+def test_directory_of_older_link_of_partial_file_is_not_published(cluster):
+    peer = cluster.mounts[0]
+    for name in ("staging", "preview"):
+        (peer / name).mkdir()
+    (peer / "staging/partial").touch()
+    os.link(peer / "staging/partial", peer / "preview/partial")
+    lose_write(cluster, "staging/partial")
+    check_errno(errno.EIO, os.rename, peer / "staging", peer / "shot")
 
 
 def test_move_does_not_publish_copy_of_directory_with_partial_file(cluster):

@@ -6,6 +6,7 @@
 #include "fuse/file_locks/removal_admission.h"
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/handlers/replies.h"
+#include "fuse/handover/naming_guard.h"
 #include "fuse/pages/mapped_stores.h"
 #include "fuse/policy/timeouts.h"
 
@@ -436,6 +437,8 @@ Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
   const EntryKey key{request.node, request.arguments.ReadName()};
   RecordKernelCheck(context, request, request.node);
   request.changed_keys = {key};
+  NamingGuard guard(context);
+  guard.AddSources({node});
   co_await WriteBackBeforeNaming(context, {node});
   const fs::Entry entry = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
     return context.file_system.Link(inode, request.inode, key.name, &request.status);
@@ -540,8 +543,11 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
     RecordKernelCheck(context, request, target_nodes.front(), false);
   }
 
+  NamingGuard guard(context);
+  guard.AddSources(source_nodes);
   const NodeIdTable::NodeList named_nodes =
       co_await AddFileOfExpiredEntry(context, source, source_nodes);
+  if (named_nodes != source_nodes) guard.AddSources(named_nodes);
   co_await WriteBackBeforeNaming(context, named_nodes);
   if (is_exchange) co_await WriteBackBeforeNaming(context, target_nodes);
   RemovalAdmission admission(context.file_system, holders.GetNames(), request.status,
