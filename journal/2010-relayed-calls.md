@@ -113,7 +113,7 @@ A path *works* if a 10 KiB probe and its answer pass. A node is *impaired* if th
 | `leased_nodes_are_routable` | If a path between two nodes works, directly or through one node, no call between them waits for the network for over 3 s. | Against the simulated network's blocked pairs |
 | `relay_is_transparent` | A relay starts a request at most once, in the order received, with the caller's header. It never relays it further, or with more rights than the caller has. | In the receiver's dispatcher |
 | `eviction_needs_evidence` | A node with a lease is evicted only in the cases below, and never while its failed share is at most an eighth and its counterpart's is higher. | At each eviction, against the blocked pairs |
-| `gate_keeps_replica` | As in [entry 2012](2012-one-departure-gate.md#invariants): no eviction takes a last complete replica. | There |
+| `gate_keeps_replica` | As in [entry 2012](2012-one-departure-gate.md#the-gate): no eviction takes a last complete replica. | There |
 | `impaired_node_gains_no_role` | An impaired node gains no replica, mastership, log or recovery, except in a group that has no complete replica elsewhere. The mark outlasts its incarnation, and ends only after both directions have worked. | Each map before and after |
 
 ## Routes
@@ -210,6 +210,6 @@ The promise "if two nodes cannot reach each other, one is evicted" becomes "thei
 | R1 | The schema | New `rpc/route_table.*` and `rpc/call_forwarder.*`; `rpc/rpc_endpoint.cc`; `security/node_authenticator.cc`. Unused until it is given relays. | New `rpc/route_test.cc`: rules 1 to 5; order; a relay's death; a saturated link changes no route; a refused method and destination |
 | R2 | R1 | New `member/relay_selector.*`; `member/cluster_member.cc`, `member/peer_monitor.cc`, `member/join.cc`. Reports wait for the search. **This step meets the target's rate and stall.** | `LinkFailureTest` loses its expected failure, and gains the rate, the fences and the harder cases; 400 nodes with CPU time; the same on real processes; a cluster with 0.3.0 |
 | R3 | The schema | New `member/link_sampler.*`, `controller/link_state_tracker.*`; `IsDemoted` is part of the schema | New `cluster_testing/link_sample_test.cc`: both directions; dead peers; a failover; no mark under delay spikes. At 400 nodes with CPU time, the rate must not fall below R2's. |
-| R4 | R2, R3, [G1](2012-one-departure-gate.md#steps) | `controller/failure_detector.*`; new `controller/eviction_policy.*`, `controller/legacy_eviction.*` | The twins; a wrong MTU on both replicas of a group; 100 cloud nodes without a route; a round trip of 1.2 s |
+| R4 | R2, R3, [G1](2012-one-departure-gate.md#the-gate) | `controller/failure_detector.*`; new `controller/eviction_policy.*`, `controller/legacy_eviction.*` | The twins; a wrong MTU on both replicas of a group; 100 cloud nodes without a route; a round trip of 1.2 s |
 | R5 | R4, G3 | `edits/probation.cc`, `edits/write_sets.cc`, the admission in `controller/active_controller.cc` | `impaired_node_gains_no_role`; a merge from a marked node |
 | R6 | | New `controller/availability_log.*`; `monitor/` | The log's lines and the warning |

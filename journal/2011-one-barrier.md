@@ -121,6 +121,6 @@ A node that once used the group is still awaited. The promise must therefore say
 | B1 | | New `cluster/barrier.{h,cc}` | New `cluster_testing/barrier_test.cc`: each end state, a later joiner, a reset, a late answer, 2,000 participants |
 | B2 | B1 | `fs/snapshots/driver.cc` | New `sim/barrier_snapshot_test.cc`: a termination every 2 s from each phase on; the driver dies in `kStarting`; no write waits 6 s |
 | B3 | B1 | `fs/pending_work.cc`, `daemon/usage_commands.cc`, `fs/space/space_survey.cc` | New `sim/barrier_check_test.cc`: `fsck` is clean during terminations of nodes that have orphans; it reports a false leak if the two barriers are one |
-| B4 | B1 | `fs/restart/file_handover.cc`; `daemon/restarter.cc` through the owner of [G4](2012-one-departure-gate.md#steps) | `sim/restart_test.cc`: terminations; a bystander with a round trip of 1.1 s; files that keep being opened |
+| B4 | B1 | `fs/restart/file_handover.cc`; `daemon/restarter.cc` through the owner of [G4](2012-one-departure-gate.md#the-gate) | `sim/restart_test.cc`: terminations; a bystander with a round trip of 1.1 s; files that keep being opened |
 | B5 | B1 | `lock/group_master.*`, `lock/report_collection.cc`, `file_lock/file_lock_master.cc` | The existing tests; no change of behaviour |
 | B6 | B5 | New `lock/group_users.{h,cc}`; `lock/lock_master.cc`, `controller/report_relay.cc`; the check in `wal/write_ahead_log.cc` through the owner of [S4](2013-stalls-stay-with-their-calls.md#steps) | New `lock/group_users_test.cc`: an idle node pauses during a crash, and publishes take under 0.5 s; without rule 2, 3 or 4, two nodes hold X. Then 2,000 seeds, and the publish benchmark. |

@@ -1,6 +1,6 @@
 # Bounds under overload, and a campaign that reaches a large farm's modes
 
-**Status.** A design; nothing is built. The list of unbounded resources is from reading the code, and none of them has been driven to exhaustion. The limits below are starting values, not measured ones.
+**Status.** A design. Only the simulation's CPU cost per task, the campaign's link failures and the service's unit are built. The list of unbounded resources is from reading the code, and none of them has been driven to exhaustion. The limits below are starting values, not measured ones.
 [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
 
 ## Problem

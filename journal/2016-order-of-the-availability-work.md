@@ -2,7 +2,7 @@
 
 **Problem.** Six designs keep a few bad machines from stopping the farm: [relayed calls](2010-relayed-calls.md) (R), [one barrier](2011-one-barrier.md) (B), [one gate](2012-one-departure-gate.md) (G),
 [isolated stalls](2013-stalls-stay-with-their-calls.md) (S), [footprints in blocks](2014-footprints-in-blocks.md) (F) and [bounds](2015-bounds-under-overload.md) (O). Several need the same few headers, and a change to one of those recompiles nearly everything.
-Only the first has a prototype. Paths in those entries omit `src/GROUP/`, and `cluster/` too for `controller`, `edits` and `member`.
+R, G and B1 to B4 are built, each without the monitor below; its entry says how. Paths in those entries omit `src/GROUP/`, and `cluster/` too for `controller`, `edits` and `member`.
 
 **Level L** is the first feature level that no release has when the work lands. 0.3.0 has level 3, so that is 4 today, and 5 if a release with level 4 comes first. A level that is released gains no method.
 

@@ -56,6 +56,18 @@ the [manual](../README.md#manual) describes the present.
 - [Time queries and the first publish](1812-time-queries-and-first-publishes.md)
 - [The CPU time of a kill and return](1813-cpu-time-of-a-kill-and-return.md)
 - [The burst on the final code](1814-the-burst-on-the-final-code.md)
+- [A count of a publish's calls, and what it found for `mkstemp`](2100-count-of-a-publish-and-mkstemp.md)
+- [A busy node's lock calls carry its home writes and releases](2101-lock-calls-carry-home-writes.md)
+- [A hint replaces the release of a final name](2102-hints-for-readers.md)
+- [A rename does not wait for the other files' records](2120-guarded-writes-share-the-renames-record.md)
+- [Writes that need no record for their mark](2121-writes-that-need-no-record-for-their-mark.md)
+- [Calls and round trips of the remote open](2122-remote-open.md)
+- [Round trips under the kernel's directory lock](2141-round-trips-under-the-directory-lock.md)
+- [A node's first create in a directory](2142-first-create.md)
+- [All nodes append to one log](2161-appends-to-one-log.md)
+- [All nodes rename onto one name](2162-renames-onto-one-name.md)
+- [Packets per call, and handshakes](2180-packets-per-call.md)
+- [The tail with 32 threads, and a node's CPU time on one core](2185-the-tail-on-one-core.md)
 
 ### Reading, listing and deleting
 
@@ -80,6 +92,8 @@ the [manual](../README.md#manual) describes the present.
 - [Streams of one mount, and the next frame](1642-streams-of-one-mount.md)
 - [A refresh at each append, and the cost of the refresh at `close`](1820-refresh-at-each-append.md)
 - [Everyday operations, and streams, on the final code](1822-everyday-operations.md)
+- [A cold read of one file by hundreds of nodes](2160-cold-read-of-one-file.md)
+- [An isolated read takes the foreground connection](2184-isolated-reads-on-the-foreground-connection.md)
 
 ### Locks and directories
 
@@ -182,6 +196,10 @@ the [manual](../README.md#manual) describes the present.
 - [Footprints are stored in blocks, not at the controller](2014-footprints-in-blocks.md)
 - [Bounds under overload, and a campaign that reaches a large farm's modes](2015-bounds-under-overload.md)
 - [The order of the work on partial failures](2016-order-of-the-availability-work.md)
+- [A first change waited for the controller](2143-witnesses-for-footprints.md)
+- [Terminations of ephemeral nodes blocked snapshots, checks and restarts](2226-the-barrier-as-built.md)
+- [Connections are tunnelled around a broken link](2241-tunnels-around-broken-links.md)
+- [Routes show which node is faulty, and an eviction spares the last replica](2242-demotion-and-eviction-for-links.md)
 
 ### The kernel adapter
 
@@ -262,6 +280,11 @@ the [manual](../README.md#manual) describes the present.
 - [The tests failed on a new machine, and five on an overloaded one](1901-tests-on-a-new-machine.md)
 - [What the fixes of release 0.3.1 cost](1908-cost-of-the-fixes.md)
 - [What a restart, a crash and a rejoin do with each piece of state](1941-audit-of-process-state.md)
+- [The main job on 130 machines](2051-the-main-job-on-130-machines.md)
+- [One machine after the changes for many](2055-one-machine-after-the-speed-changes.md)
+- [Cold playback at 0.3x, and the idle p99](2183-two-regressions-that-were-not-real.md)
+- [The checkers only permitted `EIO` after a lost write](2205-checkers-require-the-refusal.md)
+- [The campaign's test of a rollback depended on a rare seed](2243-rollback-test-depended-on-luck.md)
 
 ## Single bugs
 
@@ -312,6 +335,9 @@ the [manual](../README.md#manual) describes the present.
 - [One NFS client's lost lock failed every client](1904-a-gateway-is-not-one-job.md)
 - [A crash or a stop forgot the names that may be locks](1933-lock-names-outlive-process.md)
 - [After a restart and a crash, a reader without a lock got `EIO`](1935-restart-marked-readers-as-holders.md)
+- [A restart lost its file locks and exited with 0](2050-restart-lost-locks-silently.md)
+- [SQLite's lock exempted the `fsync` of every process on its node](2204-sqlite-exempted-its-whole-node.md)
+- [An orphan that was forked before the lock overwrote a peer's data](2223-orphans-from-before-the-lock.md)
 
 ### Controllers, membership and restores
 
@@ -391,6 +417,11 @@ the [manual](../README.md#manual) describes the present.
 - [A controller that was restored with its earlier release deleted every snapshot and quota](1994-restore-with-earlier-release.md)
 - [A restore of the controllers ended the ephemeral nodes](1995-restore-ends-ephemeral-nodes.md)
 - [A restore or takeover ended every maintenance](1996-restore-ends-maintenance.md)
+- [Frequent fences shortened the backfill delay and the maintenance](2052-fences-shortened-delays.md)
+- [Terminated ephemeral nodes kept the controllers from a quorum](2053-terminated-ephemeral-nodes-blocked-quorum.md)
+- [A returning node ignored footprints](2144-returning-node-ignored-footprints.md)
+- [After a restore of the whole cluster, old file handles opened other files](2220-generation-of-file-handles.md)
+- [A paused guest's old answers, and the old `..` of concurrent moves (both open)](2227-paused-guests-and-concurrent-moves.md)
 
 ### Upgrades
 
@@ -512,6 +543,7 @@ the [manual](../README.md#manual) describes the present.
 - [The write buffers held more than the disks store in 5 s](2032-write-buffers-outlasted-5s.md)
 - [A restart ended the node if a disk write was slow](2033-restart-beside-slow-disk.md)
 - [A restart beside a hung disk hung the mount](2034-restart-beside-hung-disk.md)
+- [A resync was slow beside a few reads, on disks with a high latency](2240-copy-on-disks-with-latency.md)
 
 ### Mounts and commands
 
@@ -591,6 +623,10 @@ the [manual](../README.md#manual) describes the present.
 - [A quota counted a tree twice, or stayed exceeded](1992-quota-totals.md)
 - [`quota set --files 20.000` set a limit of 20](1993-thousands-separator.md)
 - [Hard links let a file escape its quota, or stay in it](1997-quota-and-hard-links.md)
+- [Real-time priority without a bound](2181-real-time-priority-without-a-bound.md)
+- [The CPU weight ranked the node only among services](2182-cpu-weight-in-the-wrong-slice.md)
+- [A frame went to local disk through a symbolic link](2224-links-in-the-local-directory.md)
+- [`wutong rm --stdin` deleted the file at whose name a list was cut](2225-rm-refuses-an-unterminated-line.md)
 
 ### Mapped files and the page cache
 
@@ -625,6 +661,8 @@ the [manual](../README.md#manual) describes the present.
 - [A crash killed the readers of an unrelated file with `SIGBUS`](1936-crash-failed-unrelated-page-fills.md)
 - [Mappings and copies gave old bytes and sizes after a peer's `close`](1951-close-waits-for-the-readers-kernels.md)
 - [A refresh of a peer's kernel gave up too easily](1952-refreshes-have-no-timeout.md)
+- [`sendfile` ended at the old size while the reader's node restarted](2221-close-waits-for-a-restarting-reader.md)
+- [An extending `truncate` waited for 1 s](2222-extending-truncation-waited-for-itself.md)
 
 ### Directories and names
 
@@ -759,6 +797,11 @@ the [manual](../README.md#manual) describes the present.
 - [An orderly stop listed closed files as interrupted](1939-stop-listed-closed-files.md)
 - [A child process, a reader's lock or `fallocate` left a closed file with one copy](1940-any-flush-ended-the-check.md)
 - [A job could publish a partial file by renaming its directory](1915-directory-of-partial-file.md)
+- [`shutil.move` published a partial file if the crash came during its `rename`](2054-move-whose-rename-a-crash-aborted.md)
+- [`shutil.move` published a copy of a partial file](2200-move-published-a-copy.md)
+- [A peer could publish a partial file by renaming its directory](2201-peer-renamed-directory-of-partial-file.md)
+- [Peers did not know what a crash had dropped from mappings, and took unused marks for losses](2202-exit-report-names-lost-files.md)
+- [A failed descriptor marked the complete file of a rerun](2203-failed-descriptor-marked-a-rerun.md)
 
 ### Other
 
@@ -794,3 +837,4 @@ the [manual](../README.md#manual) describes the present.
 - [Alternating deletions on a full substitute: a limit and a gate do not end the stall](1843-alternating-deletions-again.md)
 - [Faults of quotas and snapshots that an administrator's trial found](1861-faults-that-an-administrator-meets.md)
 - [A lent priority that never ended](1881-lent-priority-that-never-ended.md)
+- [The deletion of a snapshot never ended](2140-snapshot-deletion-waited-for-idle-master.md)

@@ -13,6 +13,7 @@ import pytest
 
 from local_cluster import (list_descendants, poll_until, run_wutong, wait_for_watchdog_start,
                            wait_until)
+from namespace_cluster import NamespaceCluster
 from posix_support import get_errno
 from remote_interpreter import RemoteInterpreter
 
@@ -212,6 +213,22 @@ def test_peer_knows_of_stores_that_node_drops_without_returning(cluster, fault):
     check_no_new_name(peer / "mapped")
     assert sync_file(cluster.mounts[1] / "mapped") == errno.EIO
     assert "node2" in run_wutong("interrupted", peer).stdout
+
+
+@pytest.mark.xfail(raises=WrongErrnoError, reason="the report of an exit is not relayed")
+def test_peer_knows_of_stores_that_node_with_relayed_controller_drops(create_cluster):
+    """Not strict, because a failover of the controller would deliver the report."""
+    cluster = create_cluster(5, NamespaceCluster)
+    peer, mount = cluster.mounts[3:]
+    (peer / "mapped").write_bytes(b"old")
+    cluster.partition_nodes([4], [cluster.get_active_controller()])
+    with RemoteInterpreter(mount / "mapped") as mapper:
+        assert mapper.evaluate_expression(MAP_FILE) == "3"
+        assert mapper.evaluate_expression("mapping.write(b'new')") == "3"
+        cluster.kill_nodes(4)
+        os.chmod(peer / "mapped", 0o600)  # This follows the fence.
+    if (peer / "mapped").read_bytes() == b"old":
+        check_errno(errno.EIO, os.rename, peer / "mapped", peer / "frame")
 
 
 def test_peer_learns_of_write_that_fails_while_node_is_down(cluster):
