@@ -428,26 +428,41 @@ def test_move_does_not_publish_copy_of_partial_file(cluster):
     assert (mount / "partial").read_bytes() == b"old"
 
 
-def test_move_whose_rename_a_crash_aborts_does_not_publish_copy(cluster):
+COMPLETE_CONTENTS = b"head" + b"tail" * 100_000
+
+
+def crash_during_move(cluster, written_name, source_name, target_name):
+    """Returns whether `shutil.move` succeeds. Its node has buffered a write to `written_name`."""
     def count_renames():
         statistics = run_wutong("stats", "--json", "--config", cluster.get_config_path(2)).stdout
         return json.loads(statistics)["fuse_rename_requests_total"]
 
-    peer, _, mount = cluster.mounts
-    (mount / "frame").write_bytes(b"good")
-    (mount / "partial").write_bytes(b"head")
-    with RemoteInterpreter(mount / "partial", "ab") as writer:
-        assert writer.evaluate_expression("bool(__import__('shutil'))") == "True"
+    mount = cluster.mounts[2]
+    (mount / written_name).write_bytes(b"head")
+    with RemoteInterpreter(mount / written_name, "ab") as writer:
+        assert writer.evaluate_expression("bool(shutil := __import__('shutil'))") == "True"
         assert writer.evaluate_expression("file.write(b'tail' * 100_000)") == "400000"
         with cluster.keep_nodes_paused(0, 1):
-            writer.send_expression(f"bool(__import__('shutil').move(path, '{mount}/frame'))")
+            writer.send_expression(
+                f"bool(shutil.move('{mount / source_name}', '{mount / target_name}'))")
             poll_until(lambda: count_renames() > 0, timeout=2)  # Or the lease has ended first.
             cluster.kill_nodes(2)
         cluster.start_node(2)
-        result = writer.read_result()
+        return writer.read_result() == "True"
+
+
+def test_move_whose_rename_a_crash_aborts_does_not_publish_copy(cluster):
+    (cluster.mounts[2] / "frame").write_bytes(b"good")
     # On a slow machine, the write's commit can precede the pause.
-    assert (result, (peer / "frame").read_bytes()) in (("EIO", b"good"),
-                                                       ("True", b"head" + b"tail" * 100_000))
+    is_moved = crash_during_move(cluster, "partial", "partial", "frame")
+    assert (cluster.mounts[0] / "frame").read_bytes() == (
+        COMPLETE_CONTENTS if is_moved else b"good")
+
+
+def test_move_whose_rename_a_crash_aborts_does_not_publish_copy_of_directory(cluster):
+    (cluster.mounts[2] / "staging").mkdir()
+    is_moved = crash_during_move(cluster, "staging/partial", "staging", "shot")
+    assert not is_moved or (cluster.mounts[0] / "shot/partial").read_bytes() == COMPLETE_CONTENTS
 
 
 @expect_wrong_errno("the inode names only the directory of its newest link")

@@ -324,6 +324,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
               cached && cached->next_open_time > session.loop.GetTime()) {
             co_await Sleep(cached->next_open_time - session.loop.GetTime());
           }
+          // If a crash has aborted the rename of this directory, this refuses its partial files.
+          if (options.access == R_OK && session.open_files.GetRefusedInodes().contains(inode)) {
+            std::ignore = co_await session.loss_index.CheckDirectory(inode);
+          }
           // Archivers compare the times from before and after their listing.
           if (IsSharedDirectory(session, inode)) co_await SettleForListing(session, inode);
           const LockedInode locked =
