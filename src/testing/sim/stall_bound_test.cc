@@ -2,6 +2,7 @@
 // they are properties of the protocols and not of the test machine.
 #include <gmock/gmock.h>
 
+#include "base/safety_rules.h"
 #include "cluster/protocol.h"
 #include "sim/fault_test_fixture.h"
 #include "sim/history_checker.h"
@@ -68,6 +69,14 @@ class SingleFaultRun {
   void DropIncomingFrames() { BlockLinks(ListOtherNodes(), false, true); }
   void CutLink() { CutLinkToPeer(true); }
   void CutLinkOneWay() { CutLinkToPeer(false); }
+  void CutLinkWithoutRelays() {
+    removal_.emplace("calls_are_relayed");
+    CutLink();
+  }
+  void CutLinkOneWayWithoutRelays() {
+    removal_.emplace("calls_are_relayed");
+    CutLinkOneWay();
+  }
 
   // Runs on through the faulty node's return. Returns the longest call of the other nodes.
   Duration CheckCalls() {
@@ -155,12 +164,18 @@ class SingleFaultRun {
   size_t peer_;
   bool affects_active_controller_;
   Duration duration_;
+  std::optional<ScopedRuleRemoval> removal_;
 };
 
 struct SingleFault {
   const char* name;
   void (SingleFaultRun::*inject_and_repair)();
+  // Shows that the fault has reached a call.
+  Duration min_longest_stall = cluster::kLeaseDuration / 2;
 };
+
+// A caller probes its peer only after this time, and then uses a relay.
+constexpr Duration kMinRelayDelay = 450ms;
 
 class SingleNodeFaultTest : public testing::TestWithParam<SingleFault> {};
 
@@ -181,7 +196,7 @@ TEST_P(SingleNodeFaultTest, OtherNodesSeeNoErrorAndStallUnderSixSeconds) {
   }
   EXPECT_GT(controller_fault_count, 0);
   if (GetParam().inject_and_repair != &SingleFaultRun::StopNode) {
-    EXPECT_GT(longest_stall, cluster::kLeaseDuration / 2);
+    EXPECT_GT(longest_stall, GetParam().min_longest_stall);
   }
   fmt::print("fault={} longest_stall_ms={} seed={}\n", GetParam().name, longest_stall / 1ms,
              slowest_seed);
@@ -203,8 +218,11 @@ INSTANTIATE_TEST_SUITE_P(Faults, SingleNodeFaultTest,
                               {"Isolation", &SingleFaultRun::IsolateNode},
                               {"NoOutgoingFrames", &SingleFaultRun::DropOutgoingFrames},
                               {"NoIncomingFrames", &SingleFaultRun::DropIncomingFrames},
-                              {"CutLink", &SingleFaultRun::CutLink},
-                              {"CutLinkOneWay", &SingleFaultRun::CutLinkOneWay}}),
+                              {"CutLink", &SingleFaultRun::CutLink, kMinRelayDelay},
+                              {"CutLinkWithoutRelays", &SingleFaultRun::CutLinkWithoutRelays},
+                              {"CutLinkOneWay", &SingleFaultRun::CutLinkOneWay, kMinRelayDelay},
+                              {"CutLinkOneWayWithoutRelays",
+                               &SingleFaultRun::CutLinkOneWayWithoutRelays}}),
                          [](const auto& info) { return info.param.name; });
 
 }  // namespace
