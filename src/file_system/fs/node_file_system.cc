@@ -326,7 +326,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           }
           // If a crash has aborted the rename of this directory, this refuses its partial files.
           if (options.access == R_OK && session.open_files.GetRefusedInodes().contains(inode)) {
-            std::ignore = co_await session.loss_index.CheckDirectory(inode);
+            const std::shared_ptr<CachedInode> known = session.inodes.Find(inode);
+            if (!known || known->inode.IsDirectory()) {
+              std::ignore = co_await session.loss_index.CheckDirectory(inode);
+            }
           }
           // Archivers compare the times from before and after their listing.
           if (IsSharedDirectory(session, inode)) co_await SettleForListing(session, inode);

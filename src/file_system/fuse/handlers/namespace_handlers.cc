@@ -545,6 +545,7 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
 
   NamingGuard guard(context);
   guard.AddSources(source_nodes);
+  if (is_exchange) guard.AddSources(target_nodes);
   const NodeIdTable::NodeList named_nodes =
       co_await AddFileOfExpiredEntry(context, source, source_nodes);
   if (named_nodes != source_nodes) guard.AddSources(named_nodes);
