@@ -712,6 +712,7 @@ the [manual](../README.md#manual) describes the present.
 - [A rename after a crash published an empty file](1851-rename-after-a-crash.md)
 - [A rename that waits for peers left its old entries valid](1950-a-waiting-rename-ends-its-old-entries.md)
 - [A directory's file handle opened another directory after a crash](1973-alias-id-named-another-directory.md)
+- [Two exchanges of a file and a directory never ended](2057-exchange-of-file-and-directory-never-ended.md)
 
 ### Writes, the log and syncing
 

@@ -138,6 +138,22 @@ TEST(HotNameTest, LinksRenamesAndDirectoryChangesEnd) {
   farm.WaitForProgram(/*is_fault_free=*/true);
 }
 
+// A call that releases the file to lock the buckets loses it to a peer that awaits the directory.
+TEST(HotNameTest, ExchangesOfFileAndDirectoryEnd) {
+  HotNameFarm farm(/*seed=*/1);
+  farm.Call(kFaultyNode, &PathClient::MakeDirectory, "/job/directory");
+  const HotNameFarm::Program program = [](PathClient client, size_t) -> Task<Result<>> {
+    for (int count = 0; count < kOperationCount; ++count) {
+      CO_TRY(co_await client.Rename("/job/file", "/job/directory", fs::RenameMode::kExchange));
+    }
+    co_return {};
+  };
+  const Duration start_time = farm.GetSimulator().GetTime();
+  farm.StartProgram(program);
+  farm.WaitForProgram(/*is_fault_free=*/true);
+  EXPECT_LT(farm.GetSimulator().GetTime() - start_time, 30s);
+}
+
 TEST(HotNameTest, UnlinkOutlastsLongQueueOfFile) {
   HotNameFarm farm(/*seed=*/1, /*round_trip=*/40ms);
   bool is_unlinked = false;

@@ -15,9 +15,8 @@ namespace {
 constexpr size_t kMaxBucketEntryCount = 1024;
 // Earlier releases pin a file while they wait for its bucket, so each would cause a timeout.
 constexpr uint32_t kFilesAfterBucketsFeatureLevel = 4;
-// Of the first wait for a file while its bucket is pinned. It doubles with each attempt, so that
-// one outlasts the queue of a busy file.
-constexpr Duration kFirstFileLockTimeout = 250ms;
+// Of the wait for a file while its bucket is pinned.
+constexpr Duration kFileLockTimeout = 250ms;
 constexpr Duration kLongBucketWaitTime = 50ms;
 constexpr Duration kRevocationPollInterval = 10ms;
 
@@ -72,10 +71,10 @@ Task<Result<>> NameLocks::Acquire() {
     if (slot.request.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
   }
   InodeMap<lock::LockRights> children;
-  for (Duration file_timeout = kFirstFileLockTimeout;;) {
+  for (bool has_timed_out = false;;) {
     Unlock();
     CO_TRY(co_await LockInodes(children));
-    const bool locks_files_last = ShouldLockFilesLast();
+    const bool locks_files_last = !has_timed_out && ShouldLockFilesLast();
     if (locks_files_last) UnlockFiles();
     CO_TRY(co_await LockBuckets());
     if (const lock::LockPin& pin = slots_.front().bucket_pin;
@@ -85,10 +84,8 @@ Task<Result<>> NameLocks::Acquire() {
       continue;
     }
 
-    // After a timeout, the next attempt first waits for the file without a bucket.
-    if (locks_files_last) {
-      if (!CO_TRY(co_await LockFiles(file_timeout))) file_timeout *= 2;
-    }
+    // After a timeout, the call keeps to the lock order, in which files precede buckets.
+    if (locks_files_last) has_timed_out = !CO_TRY(co_await LockFiles(kFileLockTimeout));
 
     children.clear();
     for (size_t i = 0; i < slots_.size(); ++i) {
