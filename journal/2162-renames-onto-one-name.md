@@ -10,7 +10,7 @@
 | --- | --- |
 | After a timeout, keep the file pinned and take the bucket in order | On paper: each node ahead in the bucket's queue then waits for that file and times out too, so one timeout costs one for every node. |
 | After a timeout, wait for the file, unpin it, and start again | On paper: a file whose queue is longer than the timeout is never obtained. |
-| **The same, with a timeout that doubles** | Chosen. |
+| **The same, with a timeout that doubles** | Chosen, until the doubling [livelocked](2057-exchange-of-file-and-directory-never-ended.md). |
 | Drop the replaced file's link later, through an orphan record | Not tried. It saves one round trip, but changes the format, and a peer could see the old link count. |
 
 The first version left `link` in the old order. Concurrent links and renames of one name then stalled for over two minutes in the simulation, because each link caused another, longer timeout.
