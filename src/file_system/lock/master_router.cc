@@ -4,6 +4,7 @@
 #include <limits>
 #include <numeric>
 
+#include "cluster/cluster_scale.h"
 #include "lock/report_collection.h"
 
 namespace wutong::lock {
@@ -56,7 +57,7 @@ StreamToMaster& MasterRouter::GetStream(NodeId node, Incarnation incarnation) {
 
 bool MasterRouter::ExpectsSharedCalls() const {
   const cluster::ClusterMap& map = membership_.GetMap();
-  if (map.nodes.size() < kMinPiggybackNodeCount ||
+  if (cluster::ScaleNodeCount(map.nodes.size()) < kMinPiggybackNodeCount ||
       map.feature_level < RelayMessage::kFeatureLevel ||
       call_times_.size() < GetSampledCallCount(map)) {
     return false;

@@ -8,6 +8,7 @@
 
 #include "base/safety_rules.h"
 #include "block/write_relay.h"
+#include "cluster/cluster_scale.h"
 #include "cluster/membership.h"
 
 namespace wutong::lock {
@@ -146,7 +147,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   TimePoint GetTime() const { return membership_.GetLoop().GetTime(); }
   // With more nodes, calls to one peer are rarer, so a message waits longer for one to share.
   Duration GetDeferralTime() const {
-    const size_t node_count = std::max(membership_.GetMap().nodes.size(), kMaxSmallClusterSize);
+    const size_t node_count =
+        std::max(cluster::ScaleNodeCount(membership_.GetMap().nodes.size()), kMaxSmallClusterSize);
     return kMinDeferralTime + (kDeferralTimePerNode * (node_count - kMaxSmallClusterSize));
   }
   uint64_t GetQueuedCount() const { return acknowledged_count_ + unacknowledged_.size(); }

@@ -24,6 +24,7 @@ enum class ErrorCode : uint8_t {
   kIo,
   kUnauthenticated,
   kPosix,  // A file operation failed with `Error::posix_errno`.
+  kBusy,   // The receiver is overloaded; the request was not applied. From feature level 4 on.
 };
 
 struct Error {

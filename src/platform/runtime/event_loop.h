@@ -7,6 +7,7 @@
 #include <coroutine>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <thread>
 
@@ -60,7 +61,9 @@ class EventLoop {
   virtual void Offload(std::move_only_function<void()> work,
                        std::move_only_function<void()> completion) = 0;
 
-  Metrics& GetMetrics() { return metrics_; }
+  Metrics& GetMetrics() { return owner_->metrics_; }
+  // The same loop, for tasks that run first in each turn, for up to half of it. See RaisePriority.
+  EventLoop& GetHighPriorityView();
   // Returns the time `timeout` from now, saturated at TimePoint::max().
   TimePoint ComputeDeadline(Duration timeout) const;
 
@@ -73,14 +76,16 @@ class EventLoop {
 
   // Whether the tasks of this turn have run for so long that the loop should poll for input. Never
   // true in the simulation, where tasks take no time.
-  bool IsTurnOverdue() const { return GetTime() >= turn_deadline_; }
+  bool IsTurnOverdue() const { return GetTime() >= owner_->turn_deadline_; }
 
  protected:
   // Schedules the expired timers and resumes the coroutines that are then in the run queue; those
   // that they schedule wait for the next call, as do the rest once the turn is overdue. Returns
   // whether any ran.
   bool RunReadyTasks();
-  bool HasReadyTasks() const { return !run_queue_.empty() || !low_priority_queue_.empty(); }
+  bool HasReadyTasks() const {
+    return !run_queue_.empty() || !high_priority_queue_.empty() || !low_priority_queue_.empty();
+  }
   std::optional<TimePoint> GetNextDeadline() const;
   // Called when the run queue becomes non-empty or the next deadline becomes earlier.
   virtual void OnWorkAdded() {}
@@ -91,8 +96,13 @@ class EventLoop {
   std::atomic<std::thread::id> running_thread_id_;
 
  private:
+  class HighPriorityView;
+
   void CheckThread() const;
 
+  EventLoop* owner_ = this;  // Has the queues, timers and metrics. Differs only in a view.
+  std::unique_ptr<EventLoop> high_priority_view_;
+  IntrusiveList<Waiter> high_priority_queue_;
   IntrusiveList<Waiter> run_queue_;
   IntrusiveList<Waiter> low_priority_queue_;
   TimePoint low_priority_deadline_;  // From then on, its first task runs even if others are ready.

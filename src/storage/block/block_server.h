@@ -19,6 +19,7 @@ struct BlockServerOptions {
   size_t scrub_bytes_per_second = 4 * kMiB;
   Duration scrub_pause = 1h;
   size_t metadata_cache_bytes = kMiB;
+  size_t request_bytes = 64 * kMiB;  // For the peers' requests that are in progress.
 };
 
 // Serves this node's replicas to block clients, and brings them up to date. The methods are for the

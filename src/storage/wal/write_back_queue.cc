@@ -1,6 +1,7 @@
 #include "wal/write_back_queue.h"
 
 #include "block/write_relay.h"
+#include "cluster/cluster_scale.h"
 #include "runtime/combinators.h"
 #include "wal/block_io.h"
 
@@ -38,8 +39,8 @@ bool IsDelayedGroup(const cluster::Membership& membership, GroupId group) {
 }  // namespace
 
 Duration GetWriteBackDelay(const cluster::ClusterMap& map) {
-  return std::clamp<Duration>(kWriteBackDelayPerNode * map.nodes.size(), kBatchInterval,
-                              kMaxWriteBackDelay);
+  return std::clamp<Duration>(kWriteBackDelayPerNode * cluster::ScaleNodeCount(map.nodes.size()),
+                              kBatchInterval, kMaxWriteBackDelay);
 }
 
 WriteBackQueue::WriteBackQueue(cluster::Membership& membership, block::BlockClient& client,

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "cluster/cluster_scale.h"
 #include "cluster/member/footprint_tracker.h"
 #include "fs/change.h"
 #include "fs/names/listing.h"
@@ -47,7 +48,8 @@ size_t ChooseStripeCount(const Session& session, bool is_shared) {
   constexpr size_t kMaxStripeCount = 256;
   if (!is_shared) return session.options.stripe_count;
   const size_t factor = std::bit_floor(std::clamp<size_t>(
-      session.membership.GetMap().nodes.size() / kNodeCountPerFactor, 1, kMaxFactor));
+      cluster::ScaleNodeCount(session.membership.GetMap().nodes.size()) / kNodeCountPerFactor, 1,
+      kMaxFactor));
   return std::min(factor * session.options.stripe_count, kMaxStripeCount);
 }
 

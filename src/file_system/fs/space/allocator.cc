@@ -1,6 +1,7 @@
 #include "fs/space/allocator.h"
 
 #include "base/safety_rules.h"
+#include "cluster/cluster_scale.h"
 #include "cluster/member/footprint_tracker.h"
 #include "runtime/combinators.h"
 
@@ -121,7 +122,7 @@ Task<Result<InodeNumber>> Allocator::AllocateInode() {
 Task<Result<InodeNumber>> Allocator::AllocateDirectoryInode() {
   const cluster::ClusterMap& map = membership_.GetMap();
   // The first is local, because many nodes may race to create the same directory.
-  if (map.groups.size() < kMinSpreadNodeCount * cluster::kHomeGroupCount ||
+  if (cluster::ScaleNodeCount(map.groups.size() / cluster::kHomeGroupCount) < kMinSpreadNodeCount ||
       directory_count_++ == 0) {
     co_return co_await AllocateInode();
   }
