@@ -35,7 +35,10 @@ SavedNodeIds RecoverNodeIds(const CrashMemory& memory) {
     saved.nodes.emplace_back(id, node.parent, node.lookup_count, node.key_hash, node.is_moving,
                              node.is_retired, /*may_move=*/false, node.was_retired_unused,
                              node.handle_count);
-    if (NodeIdTable::IsAlias(id)) saved.aliases[node.inode].push_back(id);
+    if (!NodeIdTable::IsAlias(id)) continue;
+    saved.aliases[node.inode].push_back(id);
+    // Release 0.3.0, which can continue this mount, takes the next count for an unused id.
+    saved.alias_count = node.key ^ NodeIdTable::kAliasBit;
   }
   return saved;
 }

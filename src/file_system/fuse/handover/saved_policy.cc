@@ -28,11 +28,7 @@ void NodeIdTable::RestoreState(const SavedNodeIds& saved) {
   alias_count_ = saved.alias_count;
   for (const auto& [inode, aliases] : saved.aliases) {
     aliases_[inode] = aliases;
-    for (const FuseNodeId alias : aliases) {
-      inodes_by_alias_[alias] = inode;
-      // Release 0.3.0, to which the node can return, takes the next count for an unused id.
-      alias_count_ = std::max(alias_count_, std::to_underlying(alias) ^ kAliasBit);
-    }
+    for (const FuseNodeId alias : aliases) inodes_by_alias_[alias] = inode;
   }
   for (const auto& [id, node] : nodes_) MirrorNode(id, node);
 }

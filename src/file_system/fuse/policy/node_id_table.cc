@@ -24,7 +24,7 @@ NodeIdTable::NodeList NodeIdTable::ListNodes(fs::InodeNumber inode) const {
 
 FuseNodeId NodeIdTable::CreateAlias(fs::InodeNumber inode) {
   FuseNodeId alias = kPlaceholderNode;
-  // A crash resets the count.
+  // A crash changes the count.
   while (alias == kPlaceholderNode || inodes_by_alias_.contains(alias)) {
     alias = FuseNodeId{kAliasBit | MixBits(MixBits(inode) + ++alias_count_)};
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fuse/handover/crash_recovery.h"
 #include "fuse/handover/saved_state.h"
 
 namespace wutong::fuse {
@@ -30,8 +31,16 @@ TEST(NodeIdTableTest, NewAliasDiffersFromRecoveredOne) {
 
 TEST(NodeIdTableTest, SavedCountCoversRecoveredAliasesOfThePreviousRelease) {
   constexpr uint64_t kCount = 7;
+  const std::unique_ptr<CrashMemory, decltype(&std::free)> memory(
+      static_cast<CrashMemory*>(std::calloc(1, sizeof(CrashMemory))), std::free);
+  SharedTable<NodeRecord> records(memory->nodes);
+  for (const uint64_t count : {kCount, kCount - 1}) {
+    records.StoreRecord({.key = NodeIdTable::kAliasBit | count, .inode = 100 + count});
+  }
+  const SavedNodeIds recovered = RecoverHandlers(*memory, {}).node_ids;
+  EXPECT_EQ(recovered.alias_count, kCount);
   NodeIdTable table;
-  table.RestoreState({.aliases = {{100, {FuseNodeId{(uint64_t{1} << 47) | kCount}}}}});
+  table.RestoreState(recovered);
   EXPECT_GE(table.SaveState().alias_count, kCount);
 }
 
