@@ -181,6 +181,22 @@ def test_broken_links_are_relayed_until_they_work(namespace_cluster, fault):
     assert load.check_results(), load.failure_summary
 
 
+def test_controller_that_connects_two_others_may_not_stop(namespace_cluster):
+    cluster = namespace_cluster
+
+    def check_stop(index):
+        return run_wutong("node", "ok-to-stop", f"node{index}", cluster.mounts[4], check=False)
+
+    # One of the three links is between the two followers of etcd.
+    for index in range(3):
+        wait_until(lambda: check_stop(index).returncode == 0)
+        first, second = sorted({0, 1, 2} - {index})
+        cluster.partition_nodes([first], [second])
+        wait_until(lambda: "2 of its 3 controllers" in check_stop(index).stderr)
+        cluster.heal_network()
+        cluster.wait_for_health()
+
+
 def test_first_controller_rejoins_after_losing_its_data_directory(namespace_cluster):
     cluster = namespace_cluster
     files = publish_files(cluster.mounts[0], "frame")

@@ -1,7 +1,9 @@
 #include "etcd/etcd_client.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <httplib.h>
 
 #include <algorithm>
@@ -245,6 +247,31 @@ std::vector<host::SocketAddress> EtcdClient::GetControllers() {
 
 Result<Json> EtcdClient::Post(const std::string& path, const Json& request, Access access) {
   return PostTo(GetControllers(), path, request, access);
+}
+
+Result<std::set<std::string>> EtcdClient::ListConnectedPeers() {
+  const host::SocketAddress controller = GetControllers().at(0);
+  std::unique_ptr<httplib::SSLClient> connection = TakeConnection(controller);
+  connection->set_read_timeout(read_timeout_);
+  const httplib::Result response = connection->Get("/metrics");
+  if (!response || response->status != 200) {
+    return MakeError(ErrorCode::kUnavailable, "cannot read the etcd metrics of controller {}",
+                     controller.ToString());
+  }
+  std::set<std::string> ids;
+  // Such a line is `etcd_network_active_peers{Local="HEX_ID",Remote="HEX_ID"} 1`.
+  for (const absl::string_view line : absl::StrSplit(response->body, '\n')) {
+    if (!absl::StartsWith(line, "etcd_network_active_peers{") || absl::EndsWith(line, " 0")) {
+      continue;
+    }
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, '"');
+    if (uint64_t id = 0; fields.size() == 5 && absl::SimpleHexAtoi(fields[3], &id)) {
+      ids.insert(std::to_string(id));
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  idle_connections_.emplace(controller, std::move(connection));
+  return ids;
 }
 
 Result<Json> EtcdClient::PostTo(const std::vector<host::SocketAddress>& controllers,

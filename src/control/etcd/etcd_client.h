@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -85,6 +86,8 @@ class EtcdClient {
   // Does nothing unless that member is the leader.
   Result<> HandOverLeadership();
   Result<> DefragmentDatabase();
+  // Returns the ids of the members to which it has a Raft connection. A silent one lasts for 5 s.
+  Result<std::set<std::string>> ListConnectedPeers();
 
   // Returns when the revisions before `revision` are deleted.
   Result<> CompactHistory(int64_t revision);

@@ -9,6 +9,7 @@
 
 #include "etcd/etcd_launcher.h"
 #include "etcd/member_comparison.h"
+#include "etcd/member_links.h"
 #include "host/child_process.h"
 #include "host/secrets.h"
 #include "runtime/combinators.h"
@@ -25,6 +26,8 @@ constexpr auto kStartPollInterval = 50ms;
 constexpr auto kRetryInterval = 100ms;
 constexpr auto kRefreshInterval = 1s;
 constexpr auto kMaxListingAge = 5s;
+// The members notice a silent one up to 1.7 s apart, which is the interval of etcd's keepalives.
+constexpr int kBrokenLinkCheckCount = 3;
 constexpr auto kLearnerTimeout = 10s;
 constexpr auto kRejoinTimeout = 8s;
 constexpr const char* kProbeKey = "etcd-probe";
@@ -479,6 +482,7 @@ Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::sto
     is_listed = result || result.error().code != ErrorCode::kConflict;
     if (result && IsVoting()) result = ReclaimSpace(own_member, options_.quota_bytes);
     if (!result) Log(LogLevel::kDebug, "cannot check the etcd member: {}", result.error().message);
+    CheckLinks(own_member);
 
     if (const Result<> progress = IsVoting() && is_listed && !is_store_obsolete_
                                       ? CheckProgress(own_member)
@@ -546,6 +550,18 @@ Result<> EtcdSupervisor::RefreshMembership(EtcdClient& own_member) {
   state_ = VoterState::kVoting;
   Log(LogLevel::kInfo, "etcd member is voting, as one of {}", members.size());
   return {};
+}
+
+void EtcdSupervisor::CheckLinks(EtcdClient& own_member) {
+  const std::optional<SocketAddress> voter =
+      IsVoting() ? FindVoterBehindBrokenLink(tls_files_, own_member, options_.address, GetMembers())
+                 : std::nullopt;
+  broken_link_check_count_ = voter ? broken_link_check_count_ + 1 : 0;
+  has_broken_link_ = broken_link_check_count_ >= kBrokenLinkCheckCount;
+  if (voter && broken_link_check_count_ == kBrokenLinkCheckCount) {
+    Log(LogLevel::kWarning, "etcd member counts as not voting: it cannot reach the member at {}",
+        GetEtcdPeerUrl(*voter));
+  }
 }
 
 Result<> EtcdSupervisor::CheckContents(EtcdClient& own_member) const {

@@ -48,6 +48,8 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   // Whether it has also reached a quorum in the last seconds. A takeover may have replaced it
   // since.
   bool HasVotedRecently() const;
+  // Whether it has had no connection to a running voter for seconds; see member_links.h.
+  bool HasBrokenLink() const { return has_broken_link_; }
   pid_t GetProcessId() const { return process_id_; }
   // These two work whether or not this member is running.
   const std::shared_ptr<EtcdClient>& GetClient() const { return client_; }
@@ -93,6 +95,7 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   Result<> RunMember(const InitialCluster& cluster, const std::stop_token& stop);
   // Fails with kConflict if a quorum does not list this member.
   Result<> RefreshMembership(EtcdClient& own_member);
+  void CheckLinks(EtcdClient& own_member);
   // Fails unless the member's contents are those of a majority of the voters.
   Result<> CheckContents(EtcdClient& own_member) const;
   // Whether the other voters have a majority that this member contradicts, or has failed to join.
@@ -136,9 +139,11 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   std::atomic<bool> is_stop_record_sufficient_ = false;
   std::atomic<bool> is_waiting_with_data_ = false;
   std::atomic<bool> is_store_obsolete_ = false;
+  std::atomic<bool> has_broken_link_ = false;
 
   // Only `thread_` uses these.
   bool has_certificates_;
+  int broken_link_check_count_ = 0;                     // Consecutive ones.
   bool has_just_voted_ = false;                         // In the member's last run.
   std::optional<std::string> data_digest_;              // Since that run.
   std::map<std::string, TimePoint> learner_deadlines_;  // By member id.

@@ -316,6 +316,7 @@ Result<bool> RunNode(config::NodeConfig config, const host::Path& config_path,
        resources.map_storage.get(), resources.configuration_storage.get(),
        std::bind_front(ReportControllers, resources.etcd.get()),
        [&resources] { return resources.etcd && resources.etcd->HasVotedRecently(); },
+       [&resources] { return resources.etcd && resources.etcd->HasBrokenLink(); },
        std::bind_front(&host::PauseDetector::GetPausedTime, &pause_detector), &unverified_nodes},
       std::move(options)));
   const security::KeyService key_service(

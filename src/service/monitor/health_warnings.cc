@@ -220,7 +220,8 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
       [](const cluster::NodeStatus& node) { return node.record.is_controller && IsDown(node); });
   if (cluster::IsVoterMissing(status)) {
     warn_about_nodes("CONTROLLER_NOT_VOTING", "etcd member not voting",
-                     "stop no controller; wait, or read etcd/etcd.log in its data directory",
+                     "stop no controller; wait, check its links to the other controllers, or read "
+                     "etcd/etcd.log in its data directory",
                      [](const cluster::NodeStatus& node) {
                        return node.record.is_controller && !IsDown(node) && node.has_reported &&
                               !node.is_voting;

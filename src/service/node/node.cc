@@ -269,6 +269,7 @@ cluster::JoinOptions Node::MakeJoinOptions() {
           .is_controller = controller_ != nullptr,
           .is_ephemeral = options_.is_ephemeral,
           .is_voting = environment_.is_voting,
+          .has_broken_voter_link = environment_.has_broken_voter_link,
           .is_departing = [this] { return departure_count_ > 0; },
           .avoid_leadership =
               [this](bool drops_large_packets) {

@@ -28,6 +28,7 @@ struct NodeEnvironment {
   cluster::MapStorage* configuration_storage = nullptr;
   std::function<void(const std::vector<Address>&)> on_controllers_changed;  // Optional.
   std::function<bool()> is_voting;                                          // As in JoinOptions.
+  std::function<bool()> has_broken_voter_link;                              // As in JoinOptions.
   std::function<Duration()> get_paused_time;                                // As in JoinOptions.
   const std::vector<std::string>* unverified_nodes = nullptr;               // As in JoinOptions.
   // The simulation observes the calls of each store and block client through these.

@@ -367,7 +367,8 @@ Task<> ClusterMember::SendHeartbeats() {
         .resync = resync_progress_,
         .silent_peers = peer_monitor_.ListSilentPeers(),
         .utilization_checksum = utilization_checksum_,
-        .is_voting = options_.is_controller && (!options_.is_voting || options_.is_voting()),
+        .is_voting = options_.is_controller && (!options_.is_voting || options_.is_voting()) &&
+                     !(options_.has_broken_voter_link && options_.has_broken_voter_link()),
         .counted_writes = {horizon_, get_oldest_write_epoch_ && !scope_.IsClosed()
                                          ? get_oldest_write_epoch_()
                                          : 0},

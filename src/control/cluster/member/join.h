@@ -37,6 +37,8 @@ struct JoinOptions {
   // Whether the store's member has caught up and votes. Called for each heartbeat; unset means
   // always.
   std::function<bool()> is_voting;
+  // Optional. Whether that member cannot reach a running voter. Heartbeats then report no vote.
+  std::function<bool()> has_broken_voter_link;
   // Whether a stop or restart is in progress. Otherwise each heartbeat ends a granted departure.
   std::function<bool()> is_departing = [] { return false; };
   // Optional. As Controller::AvoidLeadership; called for each heartbeat while its cause lasts.
