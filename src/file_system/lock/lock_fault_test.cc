@@ -55,6 +55,28 @@ TEST(LockFaultTest, GrantCarriesVersionOfPreviousHolder) {
               Contains(HasSubstr("write at an old version")));
 }
 
+// With `stores_locks`, a later master learns the locks from the block that the first has stored.
+TEST(LockFaultTest, FencedHolderKeepsOnlyLocksWithChangeRights) {
+  for (const bool stores_locks : {false, true}) {
+    for (const LockRights rights :
+         {kModeIS, kModeS, kNameRead, kOpen, kModeIX, kModeX, kModeNameX}) {
+      LockCluster cluster;
+      ASSERT_TRUE(cluster.Run(2, cluster.GetOwner(2).Lock({kName, rights})));
+      CrashNode(cluster, 2);
+      if (stores_locks) {
+        cluster.GetSimulator().RunFor(6s);
+        cluster.SetMaster(0, 1);
+      }
+      const bool is_granted =
+          cluster.Run(3, cluster.GetOwner(3).Lock({kName, kModeX | kModeNameX | kDelete}), 2s)
+              .has_value();
+      EXPECT_EQ(is_granted, rights != kModeIX && rights != kModeX && rights != kModeNameX)
+          << "rights=" << int{rights} << " stores_locks=" << stores_locks;
+      EXPECT_THAT(cluster.GetViolations(), IsEmpty());
+    }
+  }
+}
+
 Task<> AcquireLocks(LockClient& client, uint64_t count) {
   for (uint64_t index = 0; index < count; ++index) {
     EXPECT_TRUE(

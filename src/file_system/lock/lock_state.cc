@@ -43,7 +43,6 @@ RightsUnion SumHeldRights(const LockState::Holders& holders, bool includes_revok
 }
 
 bool IsReadRequest(const LockState::Request& request) {
-  constexpr LockRights kChangeRights = kIntentWrite | kWrite | kNameWrite | kDelete;
   return (request.minimum & kIntentRead) &&
          !((request.minimum | request.preferred) & kChangeRights);
 }

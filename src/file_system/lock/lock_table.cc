@@ -2,10 +2,19 @@
 
 #include <algorithm>
 
+#include "lock/rights_families.h"
+
 namespace wutong::lock {
 namespace {
 
 bool NeedsBlock(const LockState::Grant& grant) { return (grant.message.rights & kIntentRead) != 0; }
+
+// A fenced incarnation has no lease, so it uses no cache. Its replay writes only blocks that it has
+// changed under one of these rights.
+bool KeepsRights(const cluster::ClusterMap& map, Incarnation holder, LockRights rights) {
+  return map.IsLive(holder) || ((rights & kChangeRights) != 0 && map.MayHoldLocks(holder) &&
+                                IsRuleEnabled("locks_held_until_recovery"));
+}
 
 }  // namespace
 
@@ -53,6 +62,7 @@ void LockTable::RemoveRights(LockState& state, Incarnation client, LockRights ri
 }
 
 void LockTable::AddHolder(const LockHolder& holder) {
+  if (!KeepsRights(mastership_->membership.GetMap(), holder.client, holder.lock.rights)) return;
   locks_[holder.lock.name].state.AddRights(holder.client, holder.lock.rights);
 }
 
@@ -206,10 +216,7 @@ void LockTable::RemoveDepartedClients() {
       if (!map.IsLive(request.client)) has_changed |= state.RemoveRequests(request.client, 0);
     }
     for (const LockState::Holder& holder : LockState::Holders(state.GetHolders())) {
-      if (IsRuleEnabled("locks_held_until_recovery") ? map.MayHoldLocks(holder.client)
-                                                     : map.IsLive(holder.client)) {
-        continue;
-      }
+      if (KeepsRights(map, holder.client, holder.rights)) continue;
       RemoveRights(state, holder.client, holder.rights);
       has_changed = true;
     }

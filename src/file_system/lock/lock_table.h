@@ -42,7 +42,8 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   // Returns an incarnation that blocks a part of `range`, or 0.
   Incarnation FindBlocker(BlockRange range) const;
 
-  // Removes the requests of incarnations that are not live, and the rights of replayed ones.
+  // Removes the requests of incarnations that are not live, and the rights of replayed ones. A
+  // fenced one keeps only the locks on which it has one of kChangeRights.
   void RemoveDepartedClients();
   // Revokes the `count` locks after those of the last call, except any that a request waits for.
   void EvictLocks(size_t count);

@@ -12,6 +12,9 @@ inline constexpr int kRightCount = 8;
 // Rights conflict only within a family.
 inline constexpr std::array<LockRights, 3> kRightsFamilies = {kModeX, kModeNameX, kOpen | kDelete};
 
+// A node changes blocks only under one of these.
+inline constexpr LockRights kChangeRights = kIntentWrite | kWrite | kNameWrite | kDelete;
+
 // Adds to `dropped` the rights that cannot be held without them.
 constexpr LockRights AddDependentRights(LockRights dropped) {
   if (dropped & kIntentRead) dropped |= kModeX;

@@ -120,6 +120,8 @@ constexpr MetricDescription kCatalog[] = {
      "Logs that this node gave up because a group with their records was lost."},
     {"wal_separate_attachments_total",
      "Small data blocks that needed a flush before their record."},
+    {"wal_spilled_attachments_total",
+     "Small data blocks that were logged, because their group was not writable."},
     {"wal_moves_total", "Moves of this node's log to another group."},
     {"wal_record_bytes_total", "Bytes of log records."},
     {"wal_records_total", "Log records; each commits one or more transactions."},

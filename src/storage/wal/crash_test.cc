@@ -15,6 +15,7 @@ constexpr size_t kMaxEventCount = 5000;
 struct Scenario {
   size_t failed_index = 0;
   std::function<bool()> is_finished;
+  bool is_fence = false;  // The node is cut off until it has been fenced, and keeps its power.
 };
 
 class CrashTest : public testing::TestWithParam<std::tuple<bool, uint64_t>> {
@@ -22,11 +23,12 @@ class CrashTest : public testing::TestWithParam<std::tuple<bool, uint64_t>> {
   // The writer is the last node, and the parameters are whether it has a disk and the seed.
   static constexpr size_t kWriter = 4;
 
-  static void CrashAtEveryEvent(const std::function<Scenario(LogCluster&, LogWorkload&)>& start) {
+  static void CrashAtEveryEvent(const std::function<Scenario(LogCluster&, LogWorkload&)>& start,
+                                size_t event_stride = 1) {
     std::atomic<size_t> next_event_count = 0;
     const auto run_executions = [&] {
       for (bool is_finished = false; !is_finished && !HasFailure();) {
-        const size_t event_count = next_event_count++;
+        const size_t event_count = event_stride * next_event_count++;
         ASSERT_LT(event_count, kMaxEventCount);
         const auto [has_disk, seed] = GetParam();
         LogCluster cluster(
@@ -37,7 +39,15 @@ class CrashTest : public testing::TestWithParam<std::tuple<bool, uint64_t>> {
           cluster.GetSimulator().Step();
           is_finished = scenario.is_finished();
         }
-        cluster.GetCluster().LosePower(scenario.failed_index);
+        if (scenario.is_fence) {
+          auto& network = cluster.GetSimulator().GetNetwork();
+          network.SetIsolated(cluster.GetCluster().GetMachine(scenario.failed_index).GetNetwork(),
+                              true);
+          cluster.GetSimulator().RunFor(10s);
+          network.Heal();
+        } else {
+          cluster.GetCluster().LosePower(scenario.failed_index);
+        }
         ASSERT_EQ(workload.FindViolation(), "") << "power loss after event " << event_count;
       }
     };
@@ -108,6 +118,23 @@ TEST_P(CrashTest, DuringSwitchOfRecordGroup) {
                              cluster.GetLog(kWriter).GetGroup() == group;
                     }};
   });
+}
+
+// Both replicas of the fourth transaction's attachment fail before they have stored it. Most
+// events are those of the failover.
+TEST_P(CrashTest, DuringSpill) {
+  const auto start = [](LogCluster& cluster, LogWorkload& workload) {
+    CHECK(workload.Commit(3));
+    cluster.GetCluster().RunTask(kWriter, cluster.GetLog(kWriter).Checkpoint());
+    const GroupId group = GetGroupId(workload.GetAttachmentBlock(4));
+    for (const size_t index : cluster.GetReplicas(group)) cluster.GetCluster().LosePower(index);
+    workload.StartCommits(2);
+    const cluster::ClusterMap& map = cluster.GetCluster().GetMembership(kWriter).GetMap();
+    CHECK(cluster.GetSimulator().RunUntil([&] { return !map.IsWritable(group); }, 1min));
+    return Scenario{kWriter, [&workload] { return workload.GetAcknowledgedCount() == 5; },
+                    /*is_fence=*/std::get<uint64_t>(GetParam()) == 1};
+  };
+  CrashAtEveryEvent(start, /*event_stride=*/12);
 }
 
 TEST_P(CrashTest, OfTheRecoverer) {

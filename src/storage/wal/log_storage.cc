@@ -26,20 +26,22 @@ LogStorage::LogStorage(cluster::Membership& membership, block::BlockClient& clie
   membership_.AddMapObserver([this](const std::vector<GroupId>&) { map_changed_.NotifyAll(); });
 }
 
-Task<> LogStorage::Relocate(std::vector<Buffer> records) {
+Task<bool> LogStorage::Relocate(std::vector<Buffer> records, std::function<bool()> requires_move) {
   const cluster::ClusterMap& map = membership_.GetMap();
   while (!IsRuleEnabled("log_opens_before_recovery") && HasFencedIncarnation(map)) {
     co_await map_changed_.Wait();
   }
   for (bool has_spare_group = false;;) {
     // A target is discarded if the move is abandoned, so it must hold no records.
-    std::optional<GroupId> target =
-        ChooseLogGroup(map, membership_.GetNodeId(), record_groups_.ListGroups());
+    std::vector<GroupId> excluded_groups = record_groups_.ListGroups();
+    const bool may_stay = group_ && !requires_move();
+    if (group_ && !may_stay) excluded_groups.push_back(*group_);
+    std::optional<GroupId> target = ChooseLogGroup(map, membership_.GetNodeId(), excluded_groups);
     if (!target) {
       co_await map_changed_.Wait();
       continue;
     }
-    if (group_ && !HasBetterLogGroup(map, membership_.GetNodeId(), *group_)) target = group_;
+    if (may_stay && !HasBetterLogGroup(map, membership_.GetNodeId(), *group_)) target = group_;
     const bool is_move = group_ && target != group_;
     const std::vector<cluster::Replica> write_set = map.groups[*target].write_set;
 
@@ -67,7 +69,7 @@ Task<> LogStorage::Relocate(std::vector<Buffer> records) {
     }
     group_ = target;
     write_set_ = write_set;
-    co_return;
+    co_return is_move;
   }
 }
 

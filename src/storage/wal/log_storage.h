@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -17,8 +18,10 @@ class LogStorage {
   LogStorage(cluster::Membership& membership, block::BlockClient& client);
 
   // Opens the log, or copies it to the write set of the best group and names that group in the map.
-  // `records` are the durable ones after the checkpoint, encoded.
-  Task<> Relocate(std::vector<Buffer> records);
+  // `records` are the durable ones after the checkpoint, encoded. While `requires_move` returns
+  // true, the log's own group is no candidate. Returns whether it has left all its groups, so that
+  // no recoverer reads a record that was sent to them.
+  Task<bool> Relocate(std::vector<Buffer> records, std::function<bool()> requires_move);
   // Returns when a write set has lost a member, or a better group exists.
   Task<> WaitUntilRelocationIsNeeded();
 

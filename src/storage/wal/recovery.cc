@@ -42,6 +42,10 @@ std::vector<BlockRange> TakeDataDiscards(std::vector<Block>& blocks) {
   return discards;
 }
 
+bool IsSpilledAttachment(const Block& block) {
+  return block.IsPresent() && GetBlockIndex(block.range.first) >= block::kFirstFileDataIndex;
+}
+
 // Recovers one fenced incarnation. Every step may be repeated by a later recoverer.
 class Recovery {
  public:
@@ -246,6 +250,15 @@ class Recovery {
 
   Task<Result<>> Replay(std::vector<Block> blocks, size_t record_count) {
     membership_.GetLoop().GetMetrics().GetValue("wal_replayed_records_total") += record_count;
+    // The reader of a snapshot takes no lock, and follows a reference as soon as it is home.
+    std::vector<Block> attachments;
+    std::ranges::copy_if(blocks, std::back_inserter(attachments), IsSpilledAttachment);
+    if (!attachments.empty() && IsRuleEnabled("attachment_precedes_reference")) {
+      CO_TRY(co_await TryWriteInBatches(client_, std::move(attachments),
+                                        store::Durability::kImmediate));
+      CO_TRY(CheckLogIsInMap());
+      std::erase_if(blocks, IsSpilledAttachment);
+    }
     CO_TRY(co_await TryWriteInBatches(client_, std::move(blocks), store::Durability::kImmediate));
     FinishStep("replay");
     co_return {};

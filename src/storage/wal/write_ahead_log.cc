@@ -23,6 +23,8 @@ constexpr Sequence kMaxRecordsInFlight = 4;
 constexpr size_t kMinSlotBytes = 64 * kKiB;
 // A checkpoint waits while more than this is not home. The rest of its slot is for the LogState.
 constexpr size_t kMaxCheckpointBlockBytes = kCheckpointSlotBlockCount * kMaxBlockSize / 2;
+// Of the records that are not durable. A checkpoint must have room for them if they are spilled.
+constexpr size_t kMaxAttachmentBytes = kMaxCheckpointBlockBytes / 2;
 constexpr Duration kCommitDelay = 50ms;
 constexpr Duration kCheckpointInterval = 1s;
 // This many records end the interval early. A checkpoint frees its records in one turn of the event
@@ -30,6 +32,8 @@ constexpr Duration kCheckpointInterval = 1s;
 constexpr Sequence kCheckpointRecordCount = 256;
 // After this long, a checkpoint includes the blocks that are still not home.
 constexpr Duration kWriteBackTimeout = 1s;
+// An earlier recoverer may write a block home before the attachment that it refers to.
+constexpr uint32_t kSpillFeatureLevel = 4;
 constexpr Version kNoVersion = ~Version{0};
 
 // An upper bound on the encoded size.
@@ -53,6 +57,7 @@ struct RetainedRecord {
   Version lowest_version = 0;
   Version highest_version = 0;
   size_t memory_bytes = 0;
+  size_t attachment_bytes = 0;
   uint64_t footprint_revision = 0;  // It covers the record's transactions.
   LogStateChanges changes;
   Buffer encoded;  // Set when the record is first sent.
@@ -61,7 +66,23 @@ struct RetainedRecord {
   BlockStateMap blocks;
   std::vector<Block> attachments;
   std::vector<BlockNumber> shared_blocks;
+  // The images of each transaction that has attachments, by its version.
+  std::vector<std::pair<Version, BlockNumber>> dependents;
+  std::vector<SpilledAttachment> spilled_attachments;
 };
+
+// Makes `attachment` a block of `record`, unless a later transaction there has discarded it.
+void SpillAttachment(RetainedRecord& record, const Block& attachment) {
+  if (record.blocks.Intersects(attachment.range)) return;
+  SpilledAttachment spilled{attachment.range.first, attachment.data.size()};
+  for (const auto& [version, number] : record.dependents) {
+    if (version == attachment.version && IsRuleEnabled("attachment_precedes_reference")) {
+      spilled.dependents.push_back(number);
+    }
+  }
+  record.spilled_attachments.push_back(std::move(spilled));
+  record.blocks.Insert(attachment);
+}
 
 class WriteAheadLogImpl final : public WriteAheadLog {
  public:
@@ -77,7 +98,14 @@ class WriteAheadLogImpl final : public WriteAheadLog {
 
   Task<> WaitForCapacity() override {
     if (admission_time_ > loop_.GetTime()) co_await Sleep(admission_time_ - loop_.GetTime());
-    while (record_bytes_ + write_back_.GetBlocks().GetMemoryBytes() > memory_budget_bytes_ ||
+    while (pending_attachment_bytes_ > kMaxAttachmentBytes) {
+      RequestCommit(GetLastSequence());
+      co_await record_written_.Wait();
+    }
+    // The records that a group's failure has stalled can fill the budget with spilled attachments.
+    while (record_bytes_ + write_back_.GetMemoryBytes() >
+               memory_budget_bytes_ +
+                   std::min(write_back_.GetSpilledBytes(), 2 * memory_budget_bytes_) ||
            record_bytes_ > storage_.GetMaxRecordBytes()) {
       RequestCommit(GetLastSequence());
       RequestCheckpoint(GetLastSequence());
@@ -86,7 +114,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   }
 
   bool HasCapacityForGroup(GroupId group) const override {
-    return record_bytes_ - durable_bytes_ + write_back_.GetBlocks().GetMemoryBytes() <
+    return record_bytes_ - durable_bytes_ + write_back_.GetMemoryBytes() <
                memory_budget_bytes_ / 2 ||
            membership_.GetMap().IsWritable(group);
   }
@@ -127,8 +155,11 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     }
     for (auto& [number, data] : transaction.images) {
       record.blocks.Insert(MakeBlock(number, version, std::move(data)));
+      if (!transaction.attachments.empty()) record.dependents.emplace_back(version, number);
     }
     for (auto& [number, data] : transaction.attachments) {
+      record.attachment_bytes += data.size();
+      pending_attachment_bytes_ += data.size();
       record.attachments.push_back(MakeBlock(number, version, std::move(data)));
     }
     std::ranges::copy(transaction.shared_blocks, std::back_inserter(record.shared_blocks));
@@ -158,13 +189,18 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     Sequence sequence = 0;
     for (const BlockRange range : ranges) sequence = std::max(sequence, FindUncommitted(range));
     if (sequence > 0) co_await WaitUntilDurable(sequence);
+    while (std::ranges::any_of(ranges, [this](BlockRange range) {
+      return write_back_.GetDependentBlocks().Intersects(range);
+    })) {
+      co_await progress_.Wait();
+    }
     std::vector<Block> blocks;
     for (const BlockRange range : ranges) write_back_.GetBlocks().CopyRange(range, blocks);
     co_return blocks;
   }
 
   bool HasPendingBlocks(BlockRange range) const override {
-    return write_back_.GetBlocks().Intersects(range) || FindUncommitted(range) > 0;
+    return write_back_.Intersects(range) || FindUncommitted(range) > 0;
   }
 
   Task<> WriteGroupHome(GroupId group) override {
@@ -258,13 +294,40 @@ class WriteAheadLogImpl final : public WriteAheadLog {
         if (sequence <= durable_sequence_) durable_records.push_back(record.encoded);
         record.is_written = false;
       }
-      co_await storage_.Relocate(std::move(durable_records));
+      // The copies of a record in one group must be equal, so only a move allows a new encoding.
+      if (co_await storage_.Relocate(std::move(durable_records),
+                                     [this] { return HasStalledRecord(); })) {
+        for (RetainedRecord& record : records_) {
+          if (IsStalled(record)) record.encoded = {};
+        }
+      }
 
       TaskScope writers(loop_);
       writers.Spawn(SendRecords(writers));
       writers.Spawn(WriteCheckpoints());
-      co_await storage_.WaitUntilRelocationIsNeeded();
+      co_await RunUntil(storage_.WaitUntilRelocationIsNeeded(), WaitForStalledRecord());
     }
+  }
+
+  bool ShouldSpill(const Block& attachment) const {
+    const cluster::ClusterMap& map = membership_.GetMap();
+    return !map.IsWritable(GetGroupId(attachment.range.first)) &&
+           map.feature_level >= kSpillFeatureLevel;
+  }
+
+  // Whether `record` has been sent, and waits for the group of an attachment.
+  bool IsStalled(const RetainedRecord& record) const {
+    return !record.encoded.empty() &&
+           std::ranges::any_of(record.attachments,
+                               [this](const Block& block) { return ShouldSpill(block); });
+  }
+
+  bool HasStalledRecord() const {
+    return std::ranges::any_of(records_, [this](const auto& record) { return IsStalled(record); });
+  }
+
+  Task<> WaitForStalledRecord() {
+    while (!HasStalledRecord()) co_await membership_.GetChangeCondition().Wait();
   }
 
   // A notification resumes this task after those that are ready, so their transactions share a
@@ -302,6 +365,12 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   }
 
   void EncodeRecord(Sequence sequence, RetainedRecord& record) {
+    std::erase_if(record.attachments, [&](const Block& attachment) {
+      if (!ShouldSpill(attachment)) return false;
+      SpillAttachment(record, attachment);
+      ++GetMetric("wal_spilled_attachments_total");
+      return true;
+    });
     LogRecord stored{.incarnation = membership_.GetIncarnation(),
                      .sequence = sequence,
                      .durable_sequence = durable_sequence_,
@@ -324,8 +393,11 @@ class WriteAheadLogImpl final : public WriteAheadLog {
       RetainedRecord& record = GetRecord(++durable_sequence_);
       std::ranges::sort(record.shared_blocks);
       write_back_.Add(std::exchange(record.blocks, {}).CopyBlocks(),
-                      std::exchange(record.shared_blocks, {}));
+                      std::exchange(record.shared_blocks, {}),
+                      std::exchange(record.spilled_attachments, {}));
+      pending_attachment_bytes_ -= record.attachment_bytes;
       record.attachments = std::vector<Block>();
+      record.dependents = decltype(record.dependents)();
       SetMemoryBytes(record, sizeof(record) + record.encoded.size());
       durable_bytes_ += record.memory_bytes;
     }
@@ -348,8 +420,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
 
   bool CanAdvanceCheckpoint() const {
     if (durable_sequence_ > storage_.GetTrimmedSequence()) return true;
-    return checkpoint_version_ != kNoVersion &&
-           !write_back_.GetBlocks().HasVersionUpTo(checkpoint_version_);
+    return checkpoint_version_ != kNoVersion && !write_back_.HasVersionUpTo(checkpoint_version_);
   }
 
   Task<> WriteCheckpoints() {
@@ -366,19 +437,19 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   // Takes at least kWriteBackTimeout, so that only a stalled checkpoint is repeated.
   Task<> WaitUntilHome(Version version) {
     co_await Sleep(kWriteBackTimeout);
-    while (write_back_.GetBlocks().HasVersionUpTo(version)) co_await progress_.Wait();
+    while (write_back_.HasVersionUpTo(version)) co_await progress_.Wait();
   }
 
   Task<> WriteCheckpoint(Sequence sequence) {
     const Version version =
         sequence > GetCheckpointSequence() ? GetRecord(sequence).highest_version : kNoVersion;
     const TimePoint deadline = loop_.GetTime() + kWriteBackTimeout;
-    while (write_back_.GetBlocks().HasVersionUpTo(version) && loop_.GetTime() < deadline) {
+    while (write_back_.HasVersionUpTo(version) && loop_.GetTime() < deadline) {
       if (IsCheckpointUrgent()) write_back_.RequestBatch();
       co_await progress_.WaitUntil(deadline);
     }
 
-    while (write_back_.GetBlocks().GetMemoryBytes() > kMaxCheckpointBlockBytes) {
+    while (write_back_.GetMemoryBytes() > kMaxCheckpointBlockBytes) {
       write_back_.RequestBatch();
       co_await progress_.Wait();
     }
@@ -388,7 +459,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     LogCheckpoint checkpoint{.incarnation = membership_.GetIncarnation(),
                              .sequence = sequence,
                              .state = storage_.GetCheckpoint().state,
-                             .blocks = write_back_.GetBlocks().CopyBlocks(version)};
+                             .blocks = write_back_.CopyBlocks(version)};
     for (size_t i = 0; i < record_count; ++i) {
       checkpoint.state.Apply(records_[i].changes);
       co_await YieldIfOverdue();
@@ -435,6 +506,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   std::deque<RetainedRecord> records_;  // Those after the checkpoint.
   size_t record_bytes_ = 0;
   size_t durable_bytes_ = 0;                 // The part of `record_bytes_` in durable records.
+  size_t pending_attachment_bytes_ = 0;      // In the other records.
   Version checkpoint_version_ = kNoVersion;  // The lowest among the checkpoint's blocks.
   Sequence durable_sequence_ = 0;
   Sequence sealed_sequence_ = 0;  // Records up to this one take no more transactions.

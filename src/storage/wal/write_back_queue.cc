@@ -54,25 +54,59 @@ WriteBackQueue::WriteBackQueue(cluster::Membership& membership, block::BlockClie
   membership_.GetScope().Spawn(RunBatches());
 }
 
-void WriteBackQueue::Add(std::vector<Block> blocks, std::span<const BlockNumber> shared_blocks) {
+void WriteBackQueue::Add(std::vector<Block> blocks, std::span<const BlockNumber> shared_blocks,
+                         std::span<const SpilledAttachment> spilled_attachments) {
   if (blocks.empty()) return;
+  for (const SpilledAttachment& spilled : spilled_attachments) dependents_.AddAttachment(spilled);
+  std::vector<BlockRange> discards;
   const TimePoint now = membership_.GetLoop().GetTime();
   for (Block& block : blocks) {
     CHECK(block.version != 0);
     added_bytes_ += sizeof(Block) + block.data.size();
     added_tombstone_count_ += !block.IsPresent();
     last_added_version_ = std::max(last_added_version_, block.version);
+    if (dependents_.TryInsert(block)) continue;
+    if (!block.IsPresent() && GetSpilledBytes() > 0) discards.push_back(block.range);
     if (piggybacks_.HasRecentCall(now) &&
         std::ranges::binary_search(shared_blocks, block.range.first)) {
       if (const auto relay = ChooseRelay(block)) piggybacks_.AddBlock(*relay, block, now);
     }
     blocks_.Insert(std::move(block));
   }
+  // Afterwards, so that no released state is one that refers to a discarded attachment.
+  for (const BlockRange range : discards) ReleaseDependents(range);
   if (!std::exchange(has_unsent_blocks_, true)) batch_condition_.NotifyAll();
   if (added_bytes_ >= batch_bytes_ ||
       added_tombstone_count_ >= GetBatchTombstoneCount(membership_.GetMap())) {
     RequestBatch();
   }
+}
+
+void WriteBackQueue::ReleaseDependents(BlockRange attachments) {
+  for (Block& block : dependents_.RemoveAttachments(attachments)) {
+    blocks_.Insert(std::move(block));
+    has_unsent_blocks_ = true;
+    RequestBatch();
+    progress_.NotifyAll();
+  }
+}
+
+bool WriteBackQueue::Intersects(BlockRange range) const {
+  return blocks_.Intersects(range) || GetDependentBlocks().Intersects(range);
+}
+
+bool WriteBackQueue::HasVersionUpTo(Version max_version) const {
+  return blocks_.HasVersionUpTo(max_version) || GetDependentBlocks().HasVersionUpTo(max_version);
+}
+
+std::vector<Block> WriteBackQueue::CopyBlocks(Version max_version) const {
+  std::vector<Block> blocks = blocks_.CopyBlocks(max_version);
+  std::ranges::move(GetDependentBlocks().CopyBlocks(max_version), std::back_inserter(blocks));
+  return blocks;
+}
+
+size_t WriteBackQueue::GetMemoryBytes() const {
+  return blocks_.GetMemoryBytes() + GetDependentBlocks().GetMemoryBytes();
 }
 
 std::vector<Block> WriteBackQueue::TakePiggybackedBlocks(NodeId primary) {
@@ -243,7 +277,10 @@ Task<> WriteBackQueue::WriteAndRemove(std::vector<Block> blocks, store::Durabili
     is_home = (co_await membership_.Call(*relay, std::move(request))).has_value();
   }
   if (!is_home) co_await WriteInBatches(client_, std::move(blocks), durability);
-  for (const auto& [range, version] : written) blocks_.Remove(range, version);
+  for (const auto& [range, version] : written) {
+    blocks_.Remove(range, version);
+    ReleaseDependents(range);
+  }
   ++batch_count_;
   block_count_ += std::ssize(written);
   progress_.NotifyAll();

@@ -7,6 +7,7 @@
 
 #include "block/block_client.h"
 #include "wal/block_state_map.h"
+#include "wal/dependent_blocks.h"
 #include "wal/piggyback_schedule.h"
 
 namespace wutong::wal {
@@ -24,19 +25,31 @@ class WriteBackQueue {
                  Condition& progress);
 
   // `blocks` must have higher versions than all that were added before. See Transaction for
-  // `shared_blocks`, which is ascending.
-  void Add(std::vector<Block> blocks, std::span<const BlockNumber> shared_blocks);
+  // `shared_blocks`, which is ascending. `spilled_attachments` are among `blocks`.
+  void Add(std::vector<Block> blocks, std::span<const BlockNumber> shared_blocks,
+           std::span<const SpilledAttachment> spilled_attachments);
   // See WriteAheadLog.
   std::vector<Block> TakePiggybackedBlocks(NodeId primary);
   void FinishPiggybackedWrite(BlockNumber number, Version version, bool is_home);
   // Starts the next batch without delay.
   void RequestBatch();
-  // Returns when the current states in `range` are home. Waits for no other block.
+  // Returns when the states of GetBlocks in `range` are home. Waits for no other block.
   Task<> WriteHome(BlockRange range, store::Durability durability);
 
+  // The states that may go home. Those of GetDependentBlocks are later, and join them once their
+  // attachments are home.
   const BlockStateMap& GetBlocks() const { return blocks_; }
+  const BlockStateMap& GetDependentBlocks() const { return dependents_.GetBlocks(); }
+  size_t GetSpilledBytes() const { return dependents_.GetAttachmentBytes(); }
+
+  // Like those of BlockStateMap, for both kinds. CopyBlocks puts the later state of a block last.
+  bool Intersects(BlockRange range) const;
+  bool HasVersionUpTo(Version max_version) const;
+  std::vector<Block> CopyBlocks(Version max_version) const;
+  size_t GetMemoryBytes() const;
 
  private:
+  void ReleaseDependents(BlockRange attachments);
   Task<> RunBatches();
   uint64_t ChooseSkippedBatchCount(GroupId group) const;
   std::vector<Block> TakeBatch();
@@ -58,6 +71,7 @@ class WriteBackQueue {
   int64_t& block_count_;
 
   BlockStateMap blocks_;
+  DependentBlocks dependents_;
   PiggybackSchedule piggybacks_;
   std::set<GroupId> stalled_groups_;
   std::map<GroupId, uint64_t> skipped_batch_counts_;  // Until the unsent blocks of a group are due.

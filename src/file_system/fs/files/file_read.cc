@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "fs/caching/inode_locks.h"
+#include "fs/files/data_blocks.h"
 #include "fs/files/map_verification.h"
 #include "fs/files/staged_appends.h"
 #include "fs/repair.h"
@@ -21,8 +22,8 @@ Task<Result<>> ReadBlockExtents(Session& session, std::span<const Extent> extent
                                 uint64_t file_size, ByteRanges& output, bool is_sequential) {
   const uint32_t begin = extents.front().block_offset;
   const uint32_t end = extents.back().block_offset + extents.back().size;
-  const Buffer data = CO_TRY(co_await session.data.Read(
-      {extents.front().block, extents.front().block_size, begin, end - begin, file_size},
+  const Buffer data = CO_TRY(co_await ReadDataBlock(
+      session, {extents.front().block, extents.front().block_size, begin, end - begin, file_size},
       is_sequential));
   for (const Extent& extent : extents) {
     output.Insert(extent.offset, data.Slice(extent.block_offset - begin, extent.size));
@@ -34,7 +35,7 @@ void PrefetchExtents(Session& session, const CachedInode& file, Readahead& reada
                      const std::vector<Extent>& extents) {
   for (const Extent& extent : extents) {
     const cache::FilePosition position{file.number, extent.offset, file.inode.status.size};
-    if (!session.data.Prefetch(extent.block, extent.block_size, position)) return;
+    if (!PrefetchDataBlock(session, extent.block, extent.block_size, position)) return;
     readahead.RecordPrefetch(extent.GetEnd());
   }
 }
@@ -98,7 +99,8 @@ void PrefetchFileStart(Session& session, const CachedInode& file, uint64_t size)
   if (!IsDataStored(session, file)) return;
   for (const Extent& extent : file.inode.first_page.extents) {
     if (extent.offset >= size) continue;
-    session.data.Prefetch(extent.block, extent.block_size, {.file_size = file.inode.status.size});
+    PrefetchDataBlock(session, extent.block, extent.block_size,
+                      {.file_size = file.inode.status.size});
   }
 }
 

@@ -1,5 +1,7 @@
 #include "fs/snapshots/block_history.h"
 
+#include "fs/files/data_blocks.h"
+
 namespace wutong::fs {
 
 Result<> CheckPreImageSpace(Session& session, const BlockHistory& history) {
@@ -46,7 +48,8 @@ Buffer EncodeBlock(const MapPage& page) {
 }
 
 Task<Result<Buffer>> ReadPreImage(Session& session, const PreImage& image) {
-  return session.data.Read({image.number, image.size, 0, image.size}, /*fetches_whole_block=*/true);
+  return ReadDataBlock(session, {image.number, image.size, 0, image.size},
+                       /*fetches_whole_block=*/true);
 }
 
 }  // namespace wutong::fs

@@ -11,12 +11,21 @@ constexpr uint64_t kMinReadyCount = kPoolSize / 4;
 // A group's header that takes longer to lock may be held by a failed node.
 constexpr Duration kRefillTimeout = 250ms;
 
+// An operation that finds its locks cached does not wait for IsReady.
+Task<> RefillAfterMapChanges(Session& session) {
+  while (true) {
+    co_await session.membership.GetChangeCondition().Wait();
+    co_await session.pre_images.WaitUntilReady();
+  }
+}
+
 }  // namespace
 
 bool PreImageAllocator::IsReady() const {
-  return session_.membership.GetMap().snapshots.records.empty() ||
-         std::ranges::any_of(pools_,
-                             [](const auto& pool) { return pool.second.count >= kMinReadyCount; });
+  const cluster::ClusterMap& map = session_.membership.GetMap();
+  return map.snapshots.records.empty() || std::ranges::any_of(pools_, [&map](const auto& pool) {
+           return pool.second.count >= kMinReadyCount && map.IsWritable(pool.first);
+         });
 }
 
 Task<> PreImageAllocator::WaitUntilReady() {
@@ -33,7 +42,7 @@ BlockNumber PreImageAllocator::TakeNumber() {
   if (selected) StartRefillIfLow(*selected);
   CHECK(!pools_.empty());
   const cluster::ClusterMap& map = session_.membership.GetMap();
-  // The log waits while the group of an attachment is unavailable.
+  // A block does not go home while the group of its pre-image is unavailable.
   BlockRange& pool = std::ranges::max_element(pools_, {}, [&](const auto& entry) {
                        return std::tuple(entry.second.count > 0, entry.first == selected,
                                          map.IsWritable(entry.first), entry.second.count);
@@ -74,6 +83,7 @@ Task<> PreImageAllocator::RefillPool(GroupId group) {
       co_await session_.counters.ReserveNumbers(group, Region::kData, kPoolSize);
   if (numbers) {
     co_await session_.log.WaitUntilDurable(numbers->sequence);
+    if (pools_.empty()) session_.membership.GetScope().Spawn(RefillAfterMapChanges(session_));
     pools_[group] = numbers->range;
     refilled_.NotifyAll();
   } else {
