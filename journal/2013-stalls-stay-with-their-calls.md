@@ -1,6 +1,7 @@
 # A stall stays with the calls that need the unavailable group
 
-**Status.** A design; nothing is built. The measurements are of 0.3.0. Everything about the design is reasoned from the code. [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
+**Status.** S1 to S3 and S6 are built, with cancellation in place of the error `kStalled`, and without the monitor; [entry 2300](2300-a-stalled-wait-is-cancelled.md) replaces the section on locks below. The timeouts under "Deleted" remain, because they also apply in a healthy cluster.
+The measurements are of 0.3.0, and the rest is the design as it was reasoned from the code. [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
 
 ## Problem
 

@@ -25,6 +25,7 @@
 #include "fs/snapshots/pre_image_allocator.h"
 #include "fs/space/allocator.h"
 #include "fs/space/serial_numbers.h"
+#include "fs/stall_guard.h"
 
 namespace wutong::fs {
 
@@ -61,11 +62,12 @@ struct Session {
   KernelCache* kernel_cache = nullptr;  // Null without a mount.
 
   DelayQueue idle_locks{loop, kIdleLockHoldTime};  // On buckets, group headers and freed inodes.
+  StallGuard stalls{membership};
   MetadataReader metadata{locks, blocks, log};
   GroupSelector groups{membership};
   SpaceManager space{membership, local_server, log, groups};
   GroupCounters counters{*this};
-  Allocator allocator{membership, locks, log, counters, groups, space};
+  Allocator allocator{membership, locks, log, counters, groups, space, stalls};
   PreImageAllocator pre_images{*this};
   SerialTable serial_table{*this};
   InodeCache inodes{locks, options.memory_budget_bytes / 8 * 3};
@@ -90,6 +92,7 @@ struct Session {
 
   std::unordered_map<InodeNumber, lock::LockPin> open_pins;  // kOpen on each open file.
   std::set<InodeNumber> resumed_writer_inodes;               // See CheckResumedWriter.
+  std::multiset<BlockNumber> stalled_buckets;                // See WaitForStalledBucket.
   Semaphore rename_mutex;
   Semaphore snapshot_request_mutex;               // See RequestSnapshotChange.
   std::optional<DeletionRecord> deletion_record;  // See LoadDeletionRecord.

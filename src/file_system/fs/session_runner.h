@@ -71,34 +71,9 @@ class SessionRunner : private lock::LockOwner {
     std::optional<wal::Sequence> last_sequence;  // Unset if the log was declared lost.
   };
 
-  struct Interruptible : IntrusiveListHook {
-    virtual ~Interruptible() = default;
-    virtual void Interrupt() = 0;
-  };
-
-  // Awaits a task, with no detour through the event loop, or yields nullopt if Detach cancels it.
+  // Yields nullopt if Detach cancels it.
   template <typename T>
-  struct Attempt final : Interruptible {
-    Attempt(IntrusiveList<Interruptible>& attempts, Task<T> task) : task(std::move(task)) {
-      attempts.push_back(*this);
-    }
-    void Interrupt() override {
-      task.reset();
-      waiter.loop->Schedule(waiter);
-    }
-    bool await_ready() const { return false; }
-    template <typename Promise>
-    std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> handle) {
-      waiter.Bind(handle);
-      return task->await_suspend(handle);
-    }
-    std::optional<T> await_resume() {
-      return task ? std::optional<T>(task->await_resume()) : std::nullopt;
-    }
-
-    std::optional<Task<T>> task;
-    Waiter waiter;
-  };
+  using Attempt = InterruptibleTask<T>;
 
   template <typename T, typename Operation>
   Task<Result<T>> RunAttempts(Operation operation, bool is_update, const CallStatus* call) {

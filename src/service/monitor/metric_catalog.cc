@@ -48,6 +48,7 @@ constexpr MetricDescription kCatalog[] = {
     {"fs_prefetched_inodes_total", "Inodes loaded ahead of use after a listing."},
     {"fs_rewritten_bytes_total",
      "File bytes copied by compaction, or to restore a second replica."},
+    {"fs_stalled_waits_total", "Waits for an unavailable block that dropped their locks."},
     {"fs_write_drops_total", "Times that the uncommitted writes to a file were dropped."},
     {"fs_write_waits_total", "Writes that waited for buffer space."},
     {"fuse_aborted_requests_total", "Stalled requests that ended because their caller was killed."},

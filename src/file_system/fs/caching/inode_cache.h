@@ -71,6 +71,7 @@ struct CachedInode : IntrusiveListHook {
   Semaphore prefetch_mutex;          // Held while `buckets` is loaded in the background.
   uint64_t shared_lookup_count = 0;  // Under IX.
   IntrusiveList<BucketRequest> bucket_requests;
+  bool has_requested_bucket_lock = false;  // See WaitForStalledBucket.
   // The bucket and the time of each recent PrefetchCreatedName whose lookup has not arrived.
   std::vector<std::pair<BlockNumber, TimePoint>> expected_lookups;
   bool has_all_buckets = false;  // A bucket that is not in `buckets` is empty.

@@ -35,7 +35,7 @@ Task<> AcquireLock(Session& session, lock::LockRequest request) {
 
 // `new_file` is the file that is likely to get `name`, or 0 if `name` is present.
 Task<> PrefetchName(Session& session, InodeNumber parent, std::string name, InodeNumber new_file) {
-  const std::optional<LockedInode> directory = TryLockInode(session, {parent, lock::kModeIX});
+  std::optional<LockedInode> directory = TryLockInode(session, {parent, lock::kModeIX});
   if (!directory || !directory->GetInode().IsStriped() || name.size() > kMaxNameLength ||
       (session.locks.GetRights(parent) & lock::kWrite) != 0) {
     co_return;
@@ -43,27 +43,35 @@ Task<> PrefetchName(Session& session, InodeNumber parent, std::string name, Inod
   // The rename reports any error.
   if (new_file == 0) {
     const BlockNumber bucket = GetBucketNumber(directory->GetInode(), name);
-    std::ignore = co_await LockBucket(session, *directory->cached, bucket);
+    co_await WatchBucket(session, *directory, name,
+                         LockBucket(session, *directory->cached, bucket));
   } else {
     EntryHints hints{new_file};
-    std::ignore = co_await FindEntry(session, *directory, name, &hints);
+    co_await WatchBucket(session, *directory, name, FindEntry(session, *directory, name, &hints));
   }
 }
 
 // Also takes the bucket lock that an unlink needs. Returns 0 unless `name` is a regular file.
-Task<InodeNumber> FindFileForUnlink(Session& session, InodeNumber parent, std::string name) {
-  const std::optional<LockedInode> directory =
-      TryLockInode(session, {parent, lock::kModeIX, lock::kModeX});
-  if (!directory || name.size() > kMaxNameLength) co_return 0;
+Task<InodeNumber> LockBucketAndFindFile(Session& session, const LockedInode& directory,
+                                        const std::string& name) {
   Result<lock::LockPin> pin;
-  if (directory->GetInode().IsStriped() && !directory->HasRights(lock::kWrite)) {
-    const BlockNumber bucket = GetBucketNumber(directory->GetInode(), name);
-    pin = co_await LockBucket(session, *directory->cached, bucket);
+  if (directory.GetInode().IsStriped() && !directory.HasRights(lock::kWrite)) {
+    const BlockNumber bucket = GetBucketNumber(directory.GetInode(), name);
+    pin = co_await LockBucket(session, *directory.cached, bucket);
     if (!pin) co_return 0;
   }
   const std::optional<StoredEntry> entry =
-      (co_await FindEntry(session, *directory, name)).value_or(std::nullopt);
+      (co_await FindEntry(session, directory, name)).value_or(std::nullopt);
   co_return entry&& S_ISREG(entry->type) ? entry->inode : 0;
+}
+
+Task<InodeNumber> FindFileForUnlink(Session& session, InodeNumber parent, std::string name) {
+  std::optional<LockedInode> directory =
+      TryLockInode(session, {parent, lock::kModeIX, lock::kModeX});
+  if (!directory || name.size() > kMaxNameLength) co_return 0;
+  co_return (co_await WatchBucket(session, *directory, name,
+                                  LockBucketAndFindFile(session, *directory, name)))
+      .value_or(0);
 }
 
 }  // namespace

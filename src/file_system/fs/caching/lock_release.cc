@@ -119,6 +119,8 @@ void CacheGrantedBlock(Session& session, uint64_t tag, const Block& block) {
   ScheduleBucketRelease(session, tag, block.range.first);
   // A change made under X on the directory may not have been staged.
   if (session.log.HasPendingBlocks({block.range.first, 1})) return;
+  if (session.stalled_buckets.contains(block.range.first) && IsRuleEnabled("stalled_bucket_grants"))
+    return;
   const std::shared_ptr<CachedInode> directory = session.inodes.Find(tag);
   const auto is_outdated = [&](const BucketRequest& request) {
     return request.is_outdated && request.number == block.range.first;

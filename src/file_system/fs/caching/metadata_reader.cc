@@ -35,6 +35,15 @@ Task<> MetadataReader::WaitForMaster(BlockNumber number, Epoch primary_epoch) {
   serving_epochs_[GetGroupId(number)] = primary_epoch;
 }
 
+Task<> MetadataReader::WaitForRanges(std::vector<BlockRange> ranges, bool collects_from_holders) {
+  std::vector<Task<Result<ScanPage>>> scans;
+  scans.reserve(ranges.size());
+  for (const BlockRange range : ranges) {
+    scans.push_back(Scan({range, 1, false}, collects_from_holders));
+  }
+  co_await WhenAll(std::move(scans));  // An error is an answer too.
+}
+
 Task<Result<Block>> MetadataReader::Read(BlockNumber number) {
   co_return std::get<Block>(CO_TRY(co_await ReadReferences({number})));
 }

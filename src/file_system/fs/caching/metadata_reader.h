@@ -27,6 +27,8 @@ class MetadataReader {
   Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders = false);
   // Returns the block of `range` with the highest version, without its data.
   Task<Result<std::optional<Block>>> FindLatestBlock(BlockRange range);
+  // Returns once the masters of `ranges` answer scans of them. The caller pins no lock.
+  Task<> WaitForRanges(std::vector<BlockRange> ranges, bool collects_from_holders = false);
 
  private:
   Task<> WaitForMaster(BlockNumber number, Epoch primary_epoch);

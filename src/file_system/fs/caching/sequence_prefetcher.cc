@@ -15,7 +15,8 @@ constexpr int kMaxPrefetchedFrameCount = 4;
 Task<Result<LockedInode>> LockFrame(Session& session, InodeNumber parent, std::string name) {
   LockedInode directory =
       CO_TRY(co_await LockInode(session, MakeReadRequest(session, parent, S_IFDIR)));
-  const std::optional<StoredEntry> entry = CO_TRY(co_await FindEntry(session, directory, name));
+  auto found = co_await WatchBucket(session, directory, name, FindEntry(session, directory, name));
+  const std::optional<StoredEntry> entry = CO_TRY(std::move(found).value_or(std::nullopt));
   if (!entry || !S_ISREG(entry->type)) co_return MakePosixError(ENOENT);
   directory = {};
   co_return co_await LockInode(session,

@@ -112,18 +112,37 @@ void PrefetchSmallFile(Session& session, CachedInode& file) {
 
 Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uint64_t offset,
                                            size_t size) {
-  const LockedInode locked =
-      CO_TRY(co_await LockInode(session, {handle.file->inode, lock::kModeS}));
-  handle.file->RecordVersions(locked.GetInode());
-  // A small read can fetch a whole block.
-  const ExpiringSemaphore::Permit memory = co_await session.read_memory.Acquire(
-      std::min<uint64_t>(locked.GetInode().status.size, std::max<uint64_t>(size, kWindowSize)));
-  co_return co_await ReadLockedFile(session, locked, *handle.file, handle.readahead, offset, size);
+  for (int stall_count = 0;; ++stall_count) {
+    LockedInode locked = CO_TRY(co_await LockInode(session, {handle.file->inode, lock::kModeS}));
+    handle.file->RecordVersions(locked.GetInode());
+    // A small read can fetch a whole block.
+    std::optional<ExpiringSemaphore::Permit> memory = co_await session.read_memory.Acquire(
+        std::min<uint64_t>(locked.GetInode().status.size, std::max<uint64_t>(size, kWindowSize)));
+    // The stall can have been for a map page that only the prefetch needs.
+    Readahead no_readahead;
+    Readahead& readahead = stall_count == 0 ? handle.readahead : no_readahead;
+    std::vector<Extent> extents;
+    auto pieces = co_await session.stalls.Watch(
+        ReadLockedFile(session, locked, *handle.file, readahead, offset, size, &extents),
+        stall_count);
+    if (pieces) co_return *std::move(pieces);
+    memory.reset();
+    locked.pin = {};
+    if (!extents.empty()) {
+      // The blocks may have been freed by now, and the next attempt reports any other error.
+      ByteRanges bytes;
+      std::ignore = co_await ReadExtents(session, *locked.cached, std::move(extents), bytes,
+                                         readahead.IsSequential());
+    } else if (offset + size > kPageSpan) {
+      co_await session.metadata.WaitForRanges(locked.GetInode().GetRanges());
+    }
+  }
 }
 
 Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedInode& locked,
                                                  const OpenFile& file, Readahead& readahead,
-                                                 uint64_t offset, size_t size) {
+                                                 uint64_t offset, size_t size,
+                                                 std::vector<Extent>* awaited_extents) {
   const Inode& inode = locked.GetInode();
   if (inode.IsDirectory()) co_return MakePosixError(EISDIR);
   CO_TRY(CheckContentsAreCurrent(session, file.inode, inode));
@@ -156,8 +175,10 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
         }
       }
       const Version version = locked.cached->version;
+      if (awaited_extents != nullptr) *awaited_extents = extents;
       const Result<> result =
           co_await ReadExtents(session, *locked.cached, std::move(extents), bytes, is_sequential);
+      if (awaited_extents != nullptr) awaited_extents->clear();
       // A writer on this node may have replaced the blocks meanwhile.
       if (!result && locked.cached->version != version) continue;
       CO_TRY(result);
@@ -171,10 +192,16 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
 }
 
 Task<Result<uint64_t>> SeekFile(Session& session, InodeNumber inode, uint64_t offset, int whence) {
-  const LockedInode locked = CO_TRY(co_await LockInode(session, {inode, lock::kModeS}));
-  const Result<uint64_t> position = co_await FindDataOrHole(session, locked, offset, whence);
-  co_await session.WaitUntilObservable(locked.cached->provisional_sequence);
-  co_return position;
+  for (int stall_count = 0;; ++stall_count) {
+    LockedInode locked = CO_TRY(co_await LockInode(session, {inode, lock::kModeS}));
+    if (const auto position = co_await session.stalls.Watch(
+            FindDataOrHole(session, locked, offset, whence), stall_count)) {
+      co_await session.WaitUntilObservable(locked.cached->provisional_sequence);
+      co_return *position;
+    }
+    locked.pin = {};
+    co_await session.metadata.WaitForRanges(locked.GetInode().GetRanges());
+  }
 }
 
 }  // namespace wutong::fs

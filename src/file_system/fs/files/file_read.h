@@ -19,9 +19,11 @@ void PrefetchSmallFile(Session& session, CachedInode& file);
 // Implements FileSystem::Read.
 Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uint64_t offset,
                                            size_t size);
+// `awaited_extents`, unless null, has the extents whose data the call is waiting for.
 Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedInode& locked,
                                                  const OpenFile& file, Readahead& readahead,
-                                                 uint64_t offset, size_t size);
+                                                 uint64_t offset, size_t size,
+                                                 std::vector<Extent>* awaited_extents = nullptr);
 
 // Implements FileSystem::Seek. Buffered data must have been committed.
 Task<Result<uint64_t>> SeekFile(Session& session, InodeNumber inode, uint64_t offset, int whence);

@@ -122,16 +122,16 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
   std::optional<Inode> outdated;
   if (is_unlinked && !IsRuleEnabled("free_under_exclusive_lock")) outdated = known->inode;
   // Each round pins the lock anew, so that other nodes can use a large file between the steps.
-  for (;;) {
+  for (int stall_count = 0;;) {
     if (is_unlinked && MayBeInUse(session_, inode)) co_return false;
     co_await session_.log.WaitForCapacity();
     step_start_times_[inode] = session_.loop.GetTime();
-    const LockedInode locked = CO_TRY(co_await LockInodeBlock(
+    LockedInode locked = CO_TRY(co_await LockInodeBlock(
         session_,
         {inode, is_unlinked ? lock::LockRights{lock::kModeX | lock::kDelete} : lock::kModeX}));
     step_start_times_[inode] = TimePoint::max();  // The rest does not wait for a close.
     CachedInode& cached = *locked.cached;
-    const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+    Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
     if (outdated) cached.inode = *std::exchange(outdated, std::nullopt);
     if (cached.exists && cached.inode.status.link_count == 0 &&
         (is_unlinked || cached.inode.stale_pages.empty())) {
@@ -145,7 +145,15 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
       }
     }
     if (cached.exists && !cached.inode.stale_pages.empty()) {
-      CO_TRY(co_await FreeStalePages(session_, cached));
+      if (auto freed =
+              co_await session_.stalls.Watch(FreeStalePages(session_, cached), stall_count)) {
+        CO_TRY(*std::move(freed));
+        continue;
+      }
+      ++stall_count;
+      permit.reset();
+      locked.pin = {};
+      co_await session_.metadata.WaitForRanges(cached.inode.GetRanges());
       continue;
     }
     const Version version = cached.version;

@@ -35,6 +35,14 @@ Inode BuildInode(Session& session, const NewInode& request, const Inode& parent)
   return inode;
 }
 
+Task<Result<LockedInode>> LockNewInode(Session& session, InodeNumber number, bool is_directory) {
+  if (!IsRuleEnabled("new_inode_locks")) {
+    co_return LockedInode{{}, *session.inodes.Insert(MakeTombstone({number, 1}, 0))};
+  }
+  const lock::LockRights rights = Allocator::kNewInodeRights | (is_directory ? lock::kNameRead : 0);
+  co_return co_await LockInodeBlock(session, {number, rights});
+}
+
 // Adds one name for a new or an existing inode.
 class NameInsertion {
  public:
@@ -75,17 +83,21 @@ class NameInsertion {
   }
 
   // No other node can name the new inode yet, so its lock is outside the lock order.
-  Task<Result<LockedInode>> LockNewInodeAndName(InodeNumber number = 0, bool is_directory = false) {
-    if (number == 0) number = CO_TRY(co_await session_.allocator.AllocateInode());
-    const lock::LockRights rights =
-        Allocator::kNewInodeRights | (is_directory ? lock::kNameRead : 0);
-    LockedInode child =
-        IsRuleEnabled("new_inode_locks")
-            ? CO_TRY(co_await LockInodeBlock(session_, {number, rights}))
-            : LockedInode{{}, *session_.inodes.Insert(MakeTombstone({number, 1}, 0))};
+  Task<Result<LockedInode>> LockNewInodeAndName(bool is_directory) {
+    Allocator& allocator = session_.allocator;
     if (is_directory) names_.ExpectCompetitors();  // Each task of a job runs `mkdir -p`.
-    CO_TRY(co_await LockAbsentName());
-    co_return child;
+    for (int stall_count = 0;; ++stall_count) {
+      const InodeNumber number = CO_TRY(
+          co_await (is_directory ? allocator.AllocateDirectoryInode() : allocator.AllocateInode()));
+      auto child =
+          co_await session_.stalls.Watch(LockNewInode(session_, number, is_directory), stall_count);
+      if (!child) {
+        allocator.AvoidGroupOfInode(number);
+        continue;
+      }
+      if (*child) CO_TRY(co_await LockAbsentName());
+      co_return *std::move(child);
+    }
   }
 
   const LockedInode& GetLocked(InodeNumber inode) const { return names_.GetLocked(inode); }
@@ -173,10 +185,7 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
   const SpaceReservation reservation =
       CO_TRY(co_await session.space.Reserve(may_use_reserve ? 0 : kNameBytes));
   NameInsertion insertion(session, parent, name, /*existing_inode=*/0, may_use_reserve);
-  const InodeNumber number =
-      S_ISDIR(request.mode) ? CO_TRY(co_await session.allocator.AllocateDirectoryInode()) : 0;
-  const LockedInode child =
-      CO_TRY(co_await insertion.LockNewInodeAndName(number, S_ISDIR(request.mode)));
+  const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName(S_ISDIR(request.mode)));
   CO_TRY(insertion.CheckCall(pending.call));
   const Inode& directory = insertion.GetLocked(parent).GetInode();
   if (!may_use_reserve) CO_TRY(CheckQuotaForCreation(session, directory));
@@ -209,7 +218,7 @@ Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const 
                                     std::optional<HandleId>& handle) {
   const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(kNameBytes));
   NameInsertion insertion(session, parent, name);
-  const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName());
+  const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName(/*is_directory=*/false));
   CO_TRY(insertion.CheckCall(pending.call));
   CO_TRY(CheckQuotaForCreation(session, insertion.GetLocked(parent).GetInode()));
   const InodeNumber number = child.cached->number;
@@ -258,7 +267,9 @@ void ResolveDeferredCreate(OpenFile& file, std::optional<wal::Sequence> last_seq
 Task<Result<>> RedoCreate(Session& session, OpenFile& file) {
   const PendingCreate create = *file.pending_create;
   NameInsertion insertion(session, create.parent, create.name);
-  const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName(file.inode));
+  const LockedInode child =
+      CO_TRY(co_await LockNewInode(session, file.inode, /*is_directory=*/false));
+  CO_TRY(co_await insertion.LockAbsentName());
   child.GetInode() = create.inode;
   // The inode number may predate a loss of its group, but the file lacks no write.
   if (const cluster::ClusterMap& map = session.membership.GetMap();

@@ -1,5 +1,6 @@
 #include "fs/names/directory.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include <bit>
@@ -73,13 +74,21 @@ std::shared_ptr<Event> FindPrefetchEnd(const CachedInode& directory, BlockNumber
   return nullptr;
 }
 
-Task<> PrefetchAbsentBucket(Session& session, LockedInode directory, BlockNumber number) {
+Task<Result<lock::BlockOrHint>> LockAbsentBucket(Session& session, CachedInode& directory,
+                                                 BlockNumber number) {
   BucketRequest request{.number = number, .prefetch_end = std::make_shared<Event>()};
-  directory.cached->bucket_requests.push_back(request);
+  const absl::Cleanup end_prefetch = [&request] { request.prefetch_end->Set(); };
+  directory.bucket_requests.push_back(request);
+  directory.has_requested_bucket_lock = true;
+  co_return co_await session.metadata.ReadReferences({number, directory.number});
+}
+
+// The lookup reports any error.
+Task<> PrefetchAbsentBucket(Session& session, LockedInode directory, std::string name,
+                            BlockNumber number) {
   ++session.loop.GetMetrics().GetValue("fs_create_prefetches_total");
-  // The lookup reports any error.
-  std::ignore = co_await session.metadata.ReadReferences({number, directory.cached->number});
-  request.prefetch_end->Set();
+  co_await WatchBucket(session, directory, name,
+                       LockAbsentBucket(session, *directory.cached, number));
 }
 
 void RemoveExpiredLookups(const Session& session, CachedInode& directory) {
@@ -143,7 +152,8 @@ void PrefetchCreatedName(Session& session, InodeNumber directory, std::string_vi
   RemoveExpiredLookups(session, cached);
   cached.expected_lookups.emplace_back(number, session.loop.GetTime());
   if (cached.buckets.contains(number)) return;
-  session.membership.GetScope().Spawn(PrefetchAbsentBucket(session, *std::move(locked), number));
+  session.membership.GetScope().Spawn(
+      PrefetchAbsentBucket(session, *std::move(locked), std::string(name), number));
 }
 
 Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
@@ -179,6 +189,7 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
   // The read stages the changes so far, but not those that overlap it.
   BucketRequest request{.number = number};
   cached.bucket_requests.push_back(request);
+  cached.has_requested_bucket_lock |= is_writer;
   const lock::BlockOrHint result = CO_TRY(co_await session.metadata.ReadReferences(
       {.name = number,
        .absent_lock_tag = is_writer ? std::optional(cached.number) : std::nullopt,
@@ -208,6 +219,7 @@ Task<Result<lock::LockPin>> LockBucket(Session& session, CachedInode& directory,
   footprint.AddRange({directory.inode.time_range + session.membership.GetNodeId(), 1});
   BucketRequest request{.number = number, .is_outdated = session.log.HasPendingBlocks({number, 1})};
   directory.bucket_requests.push_back(request);
+  directory.has_requested_bucket_lock = true;
   co_return co_await session.locks.Acquire(
       {.name = number, .minimum = lock::kModeX, .fallback = fallback, .tag = directory.number});
 }
@@ -226,6 +238,19 @@ Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& 
       co_return session.inodes.InsertBucket(directory, number, std::move(bucket));
     }
   }
+}
+
+Task<> WaitForStalledBucket(Session& session, std::shared_ptr<CachedInode> directory,
+                            BlockNumber number) {
+  // The next attempt reports any error.
+  if (directory->has_requested_bucket_lock) {
+    const absl::Cleanup erase_entry = [&session, entry = session.stalled_buckets.insert(number)] {
+      session.stalled_buckets.erase(entry);
+    };
+    std::ignore = co_await session.locks.Acquire(
+        {.name = number, .minimum = lock::kModeX, .tag = directory->number});
+  }
+  std::ignore = co_await session.metadata.Read(number);
 }
 
 Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory) {

@@ -43,6 +43,26 @@ Task<Result<lock::LockPin>> LockBucket(Session& session, CachedInode& directory,
 Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& directory,
                                                  BlockNumber number);
 
+// Follows the cancellation of a wait for the bucket `number`, before the next suspension. Returns
+// once the bucket is available. The caller pins no lock, so the grant of a cancelled request can
+// carry an outdated block: none is cached until this node has obtained the bucket's lock.
+Task<> WaitForStalledBucket(Session& session, std::shared_ptr<CachedInode> directory,
+                            BlockNumber number);
+
+// Returns the value of `wait`, which waits only for the bucket of `name`. If that stalls, unpins
+// `directory`, and returns nullopt once the bucket is available. See StallGuard::Watch.
+template <typename T>
+Task<std::optional<T>> WatchBucket(Session& session, LockedInode& directory, std::string_view name,
+                                   Task<T> wait, int stall_count = 0) {
+  std::optional<T> result = co_await session.stalls.Watch(std::move(wait), stall_count);
+  if (!result) {
+    const BlockNumber number = GetBucketNumber(directory.GetInode(), name);
+    directory.pin = {};
+    co_await WaitForStalledBucket(session, directory.cached, number);
+  }
+  co_return result;
+}
+
 // Requires X. The answer holds only if `directory.version` is unchanged on return.
 Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory);
 

@@ -243,8 +243,64 @@ Task<Result<>> LoadBuckets(Session& session, const LockedInode& directory, size_
   co_return {};
 }
 
+// Like LoadBuckets, but gives up if a stripe is blocked.
+Task<Result<>> PrefetchBuckets(Session& session, const LockedInode& directory,
+                               size_t max_page_count) {
+  const auto has_primary = std::bind_front(&StallGuard::HasPrimary, &session.stalls);
+  if (!std::ranges::all_of(directory.GetInode().stripes, has_primary) &&
+      IsRuleEnabled("stall_holds_no_pin")) {
+    co_return {};
+  }
+  co_return (co_await session.stalls.Watch(LoadBuckets(session, directory, max_page_count)))
+      .value_or(Result<>());
+}
+
 Task<> LoadFirstBuckets(Session& session, LockedInode directory) {
-  std::ignore = co_await LoadBuckets(session, directory, 0);  // A lookup reports errors.
+  std::ignore = co_await PrefetchBuckets(session, directory, 0);  // A lookup reports errors.
+}
+
+Task<Result<std::vector<DirectoryEntry>>> ListLockedDirectory(Session& session,
+                                                              const LockedInode& directory,
+                                                              ListingCursor& cursor,
+                                                              uint64_t offset, size_t max_count) {
+  const InodeNumber inode = directory.cached->number;
+  const InodeNumber parent = directory.GetInode().parent;
+  std::vector<DirectoryEntry> entries;
+  if (directory.GetInode().status.link_count == 0) co_return entries;
+  const TimePoint start_time = session.loop.GetTime();
+  if (offset == 0) {
+    cursor.duration = 0ns;
+    session.tree_prefetcher.RecordListingStart(inode, parent);
+  }
+  // A call that fails, or that is cancelled, takes the buffer with it.
+  std::unique_ptr<ListingBuffer> buffer = cursor.memory.TakeBuffer(cursor);
+  if (!buffer || offset == 0 || offset < buffer->offset || offset > cursor.returned_offset) {
+    buffer = std::make_unique<ListingBuffer>();
+    co_await directory.cached->prefetch_mutex.Acquire();
+    CO_TRY(co_await StartListing(session, directory, *buffer, offset));
+  }
+  buffer->offset = offset;
+  if (offset == 0) cursor.returned_offset = kFirstEntryOffset;
+
+  if (offset < 1) entries.push_back({".", inode, S_IFDIR, 1});
+  if (offset < 2) entries.push_back({"..", parent, S_IFDIR, 2});
+  CO_TRY(co_await CollectEntries(session, directory, *buffer, max_count, entries));
+  DetectCompleteCache(directory, *buffer);
+  cursor.memory.StoreBuffer(cursor, std::move(buffer));
+  if (!HasStableContents(directory.GetInode(), directory.pin.GetRights())) {
+    const TimePoint now = session.loop.GetTime();
+    cursor.duration += now - start_time;
+    directory.cached->next_open_time = now + std::min(cursor.duration, kMaxListingDelay);
+  }
+  if (entries.size() > max_count) entries.resize(max_count);
+  // The kernel asks again for the entries that did not fit in its buffer.
+  const std::span<const DirectoryEntry> new_entries(
+      std::ranges::upper_bound(entries, cursor.returned_offset, {}, &DirectoryEntry::next_offset),
+      entries.end());
+  if (!new_entries.empty()) cursor.returned_offset = entries.back().next_offset;
+  session.inode_prefetcher.RecordListing(inode, parent, new_entries, offset == 0);
+  session.tree_prefetcher.RecordEntries(inode, new_entries, entries.size() < max_count);
+  co_return entries;
 }
 
 }  // namespace
@@ -290,7 +346,7 @@ Task<Result<LockedInode>> PrefetchDirectory(Session& session, InodeNumber inode)
     // A sixteenth of the cache is about 10,000 entries by default.
     const size_t max_count =
         std::min(session.inodes.GetMaxBucketCount() / 16, kMaxSortedBucketCount);
-    CO_TRY(co_await LoadBuckets(session, directory, max_count / kPageBlockCount));
+    CO_TRY(co_await PrefetchBuckets(session, directory, max_count / kPageBlockCount));
   }
   co_return directory;
 }
@@ -299,48 +355,21 @@ Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeN
                                                         ListingCursor& cursor, uint64_t offset,
                                                         size_t max_count) {
   const Semaphore::Permit permit = co_await cursor.mutex.Acquire();
-  LockedInode directory = CO_TRY(co_await LockInodeForRead(session, inode));
-  // A call neither takes a turn to wait for a peer, nor makes a peer wait for its turn.
-  if (!session.listing_calls.IsAvailable()) directory = {};
-  const ExpiringSemaphore::Permit turn = co_await session.listing_calls.Acquire();
-  if (!directory.pin) directory = CO_TRY(co_await LockInodeForRead(session, inode));
-  const InodeNumber parent = directory.GetInode().parent;
-  std::vector<DirectoryEntry> entries;
-  if (directory.GetInode().status.link_count == 0) co_return entries;
-  const TimePoint start_time = session.loop.GetTime();
-  if (offset == 0) {
-    cursor.duration = 0ns;
-    session.tree_prefetcher.RecordListingStart(inode, parent);
+  for (int stall_count = 0;; ++stall_count) {
+    LockedInode directory = CO_TRY(co_await LockInodeForRead(session, inode));
+    // A call neither takes a turn to wait for a peer, nor makes a peer wait for its turn.
+    if (!session.listing_calls.IsAvailable()) directory = {};
+    std::optional<ExpiringSemaphore::Permit> turn = co_await session.listing_calls.Acquire();
+    if (!directory.pin) directory = CO_TRY(co_await LockInodeForRead(session, inode));
+    auto entries = co_await session.stalls.Watch(
+        ListLockedDirectory(session, directory, cursor, offset, max_count), stall_count);
+    if (entries) co_return *std::move(entries);
+    std::vector<BlockRange> ranges = directory.GetInode().GetRanges();
+    const bool collects_from_holders = !directory.HasRights(lock::kRead);
+    directory = {};
+    turn.reset();
+    co_await session.metadata.WaitForRanges(std::move(ranges), collects_from_holders);
   }
-  // A call that fails, or that a fence cancels, takes the buffer with it.
-  std::unique_ptr<ListingBuffer> buffer = cursor.memory.TakeBuffer(cursor);
-  if (!buffer || offset == 0 || offset < buffer->offset || offset > cursor.returned_offset) {
-    buffer = std::make_unique<ListingBuffer>();
-    co_await directory.cached->prefetch_mutex.Acquire();
-    CO_TRY(co_await StartListing(session, directory, *buffer, offset));
-  }
-  buffer->offset = offset;
-  if (offset == 0) cursor.returned_offset = kFirstEntryOffset;
-
-  if (offset < 1) entries.push_back({".", inode, S_IFDIR, 1});
-  if (offset < 2) entries.push_back({"..", parent, S_IFDIR, 2});
-  CO_TRY(co_await CollectEntries(session, directory, *buffer, max_count, entries));
-  DetectCompleteCache(directory, *buffer);
-  cursor.memory.StoreBuffer(cursor, std::move(buffer));
-  if (!HasStableContents(directory.GetInode(), directory.pin.GetRights())) {
-    const TimePoint now = session.loop.GetTime();
-    cursor.duration += now - start_time;
-    directory.cached->next_open_time = now + std::min(cursor.duration, kMaxListingDelay);
-  }
-  if (entries.size() > max_count) entries.resize(max_count);
-  // The kernel asks again for the entries that did not fit in its buffer.
-  const std::span<const DirectoryEntry> new_entries(
-      std::ranges::upper_bound(entries, cursor.returned_offset, {}, &DirectoryEntry::next_offset),
-      entries.end());
-  if (!new_entries.empty()) cursor.returned_offset = entries.back().next_offset;
-  session.inode_prefetcher.RecordListing(inode, parent, new_entries, offset == 0);
-  session.tree_prefetcher.RecordEntries(inode, new_entries, entries.size() < max_count);
-  co_return entries;
 }
 
 }  // namespace wutong::fs

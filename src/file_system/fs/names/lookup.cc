@@ -95,17 +95,24 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
 
   InodeNumber absent_inode = 0;
   EntryHints hints{session.inode_prefetcher.TakeRenameSource(parent), /*accepts_hint=*/true};
+  int stall_count = 0;
   for (int attempt_count = 0;; ++attempt_count) {
     LockedInode directory =
         CO_TRY(co_await LockInode(session, MakeReadRequest(session, parent, S_IFDIR)));
     if (!directory.GetInode().IsDirectory()) co_return MakePosixError(ENOTDIR);
     std::optional<StoredEntry> stored;
-    for (;;) {
-      stored = CO_TRY(co_await FindEntry(session, directory, name, &hints));
+    while (auto found =
+               co_await WatchBucket(session, directory, name,
+                                    FindEntry(session, directory, name, &hints), stall_count)) {
+      stored = CO_TRY(*std::move(found));
       if (hints.is_hint) break;
       const wal::Sequence sequence = GetEntrySequence(session, *directory.cached, name);
       if (!session.provisional.IsProvisional(sequence)) break;
       co_await session.log.WaitUntilDurable(sequence);
+    }
+    if (!directory.pin) {
+      ++stall_count;
+      continue;
     }
     Entry entry{.is_cacheable = HasStableContents(directory.GetInode(), directory.pin.GetRights()),
                 .parent_change_time = directory.GetInode().status.change_time};

@@ -31,8 +31,10 @@ bool NeedsInodeWrite(const Inode& directory) {
 }
 
 // The pin of IS ends with the bucket's grant, so it delays no request for the directory for longer.
-Task<> PrefetchBucketLock(Session& session, LockedInode directory, BlockNumber number) {
-  std::ignore = co_await LockBucket(session, *directory.cached, number);  // Acquire reports errors.
+// Acquire reports any error.
+Task<> PrefetchBucketLock(Session& session, LockedInode directory, std::string name) {
+  const BlockNumber number = GetBucketNumber(directory.GetInode(), name);
+  co_await WatchBucket(session, directory, name, LockBucket(session, *directory.cached, number));
 }
 
 // Lets the request for a name's bucket share the round trip of the node's first request for IX.
@@ -41,8 +43,8 @@ void RequestBucketWithIntentLock(Session& session, const NameRequest& request) {
   if ((session.locks.GetRights(request.parent) & lock::kModeX) != lock::kModeIS) return;
   std::optional<LockedInode> directory = TryLockInode(session, {request.parent, lock::kModeIS});
   if (!directory || NeedsInodeWrite(directory->GetInode())) return;
-  const BlockNumber number = GetBucketNumber(directory->GetInode(), request.name);
-  session.membership.GetScope().Spawn(PrefetchBucketLock(session, *std::move(directory), number));
+  session.membership.GetScope().Spawn(
+      PrefetchBucketLock(session, *std::move(directory), std::string(request.name)));
 }
 
 // Runs during the wait for an earlier bucket, and never returns. A request for `number` after that
@@ -70,6 +72,63 @@ Task<Result<>> NameLocks::Acquire() {
   for (const Slot& slot : slots_) {
     if (slot.request.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
   }
+  for (;;) {
+    const std::optional<Result<>> result = co_await session_.stalls.Watch(LockAll(), stall_count_);
+    if (result && !*result) co_return *result;
+    if (!result || HasUnavailableBucket()) {
+      co_await WaitAfterStall();
+      continue;
+    }
+    const std::optional<BlockNumber> full_block = FindBlockWithoutSpace();
+    if (!full_block) co_return {};
+    Unlock();
+    CO_TRY(co_await session_.space.WaitForMetadataSpace(*full_block));
+  }
+}
+
+Task<> NameLocks::WaitAfterStall() {
+  std::vector<Task<>> waits;
+  for (const Slot& slot : slots_) {
+    if (slot.bucket_number == 0) continue;
+    waits.push_back(
+        WaitForStalledBucket(session_, GetLocked(slot.request.parent).cached, slot.bucket_number));
+  }
+  UnlockAfterStall();
+  co_await WhenAll(std::move(waits));
+  // The next attempt reports any error.
+  if (awaited_inode_) std::ignore = co_await LockInodeBlock(session_, *awaited_inode_);
+}
+
+void NameLocks::UnlockAfterStall() {
+  ++stall_count_;
+  Unlock();
+  if (unpin_) unpin_();
+}
+
+bool NameLocks::HasUnavailableBucket() const {
+  return std::ranges::any_of(slots_, [this](const Slot& slot) {
+    return slot.bucket && (slot.request.may_insert || slot.request.locks_child) &&
+           !session_.stalls.HasPrimary(slot.bucket_number) && IsRuleEnabled("stall_holds_no_pin");
+  });
+}
+
+Task<std::optional<Result<bool>>> NameLocks::IsChildEmpty(CachedInode& directory) {
+  const auto is_empty =
+      co_await session_.stalls.Watch(IsDirectoryEmpty(session_, directory), stall_count_);
+  if (!is_empty) {
+    std::vector<BlockRange> ranges = directory.inode.GetRanges();
+    UnlockAfterStall();
+    co_await session_.metadata.WaitForRanges(std::move(ranges));
+  }
+  co_return is_empty;
+}
+
+Task<Result<LockedInode>> NameLocks::LockAwaitedInode(lock::LockRequest request) {
+  awaited_inode_ = request;
+  return LockInodeBlock(session_, request);
+}
+
+Task<Result<>> NameLocks::LockAll() {
   InodeMap<lock::LockRights> children;
   for (bool has_timed_out = false;;) {
     Unlock();
@@ -108,11 +167,7 @@ Task<Result<>> NameLocks::Acquire() {
     }
     if (!HasRequiredLocks()) continue;
     if (HasBucketConflict()) co_return MakePosixError(ENOSPC);
-    CO_TRY(CheckSpaceForPreImages());
-    const std::optional<BlockNumber> full_block = FindBlockWithoutSpace();
-    if (!full_block) co_return {};
-    Unlock();
-    CO_TRY(co_await session_.space.WaitForMetadataSpace(*full_block));
+    co_return CheckSpaceForPreImages();
   }
 }
 
@@ -143,7 +198,7 @@ Task<Result<bool>> NameLocks::LockFiles(Duration timeout) {
     std::optional<LockedInode> locked = TryLockInode(session_, {file, lock::kModeX});
     if (!locked) {
       auto result = co_await RunWithTimeout(
-          LockInodeBlock(session_, {file, lock::kModeX, preferred_rights_}), timeout);
+          LockAwaitedInode({file, lock::kModeX, preferred_rights_}), timeout);
       if (!result) co_return false;
       locked = CO_TRY(*std::move(result));
     }
@@ -191,7 +246,7 @@ Task<Result<>> NameLocks::LockInodes(InodeMap<lock::LockRights> exclusive_rights
   for (const auto& [inode, rights] : exclusive_rights) {
     LockedInode locked =
         CO_TRY(rights == 0 ? co_await LockParent(inode)
-                           : co_await LockInodeBlock(session_, {inode, rights, preferred_rights_}));
+                           : co_await LockAwaitedInode({inode, rights, preferred_rights_}));
     inodes_.emplace(inode, std::move(locked));
   }
   for (const Slot& slot : slots_) {
@@ -222,7 +277,7 @@ Task<Result<LockedInode>> NameLocks::LockParent(InodeNumber parent) {
     request = inline_request;
   }
   for (;;) {
-    LockedInode locked = CO_TRY(co_await LockInodeBlock(session_, request));
+    LockedInode locked = CO_TRY(co_await LockAwaitedInode(request));
     CachedInode& cached = *locked.cached;
     if (!cached.exists) co_return MakePosixError(ENOENT);
     if (!cached.inode.IsDirectory()) co_return MakePosixError(ENOTDIR);

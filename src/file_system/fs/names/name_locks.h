@@ -3,6 +3,8 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
+#include <functional>
+
 #include "fs/caching/inode_locks.h"
 #include "fs/change.h"
 
@@ -29,6 +31,8 @@ class NameLocks {
   // For one insertion that many nodes may attempt at once. If a peer's comes first, Acquire fails
   // with EEXIST, for which the losers share the bucket's lock instead of taking turns.
   void ExpectCompetitors() { expects_competitors_ = true; }
+  // `unpin` drops the caller's other pins when a wait of this object stalls; see StallGuard.
+  void SetStallHandler(std::function<void()> unpin) { unpin_ = std::move(unpin); }
   // On success IsCurrent holds. Fails with ENOENT if a parent has been removed, and with ENOSPC if
   // a name that may be inserted does not fit in its bucket.
   Task<Result<>> Acquire();
@@ -44,6 +48,10 @@ class NameLocks {
   BlockNumber GetEntryBlock(size_t index) const;
   // Logs that block as it is.
   void PutUnchangedEntry(Change& change, size_t index) const;
+
+  // Whether `directory`, which this object has locked in X, is empty. Returns nullopt after a
+  // stall, which has dropped all pins.
+  Task<std::optional<Result<bool>>> IsChildEmpty(CachedInode& directory);
 
   // Drops all pins, until the next Acquire.
   void Unlock();
@@ -61,6 +69,15 @@ class NameLocks {
       boost::container::flat_map<InodeNumber, T, std::less<>,
                                  boost::container::small_vector<std::pair<InodeNumber, T>, 4>>;
 
+  // Acquire, apart from stalls.
+  Task<Result<>> LockAll();
+  // Drops all pins, and waits for the blocks that LockAll was waiting for.
+  Task<> WaitAfterStall();
+  void UnlockAfterStall();
+  // A change to such a bucket would keep its directory's lock from being released.
+  bool HasUnavailableBucket() const;
+  // LockInodeBlock, which records `awaited_inode_`.
+  Task<Result<LockedInode>> LockAwaitedInode(lock::LockRequest request);
   Task<Result<>> LockInodes(InodeMap<lock::LockRights> exclusive_rights);
   Task<Result<LockedInode>> LockParent(InodeNumber parent);
   Task<Result<>> LockBuckets();
@@ -84,6 +101,9 @@ class NameLocks {
   InodeNumber extra_inode_;
   lock::LockRights preferred_rights_ = 0;
   bool expects_competitors_ = false;
+  std::function<void()> unpin_;
+  int stall_count_ = 0;
+  std::optional<lock::LockRequest> awaited_inode_;  // The last one requested.
   InodeMap<LockedInode> inodes_;
   boost::container::small_vector<Slot, 2> slots_;
 };

@@ -2,8 +2,6 @@
 
 #include "fs/access_checks.h"
 #include "fs/files/orphan_reclaimer.h"
-#include "fs/names/directory.h"
-#include "fs/names/name_locks.h"
 #include "fs/quotas/quota_rules.h"
 #include "runtime/task_scope.h"
 
@@ -19,7 +17,7 @@ Task<Result<>> CommitRemoval(Session& session, InodeNumber parent, NameLocks& na
     if (names.GetEntry(0) == nullptr) co_return MakePosixError(ENOENT);
     CachedInode& child = *names.GetLocked(names.GetEntry(0)->inode).cached;
     CO_TRY(CheckRemoval(pending.call, *names.GetLocked(parent).cached, child));
-    if (!CO_TRY(co_await CheckRemovable(session, child, expects_directory))) continue;
+    if (!CO_TRY(co_await CheckRemovable(names, child, expects_directory))) continue;
     if (!names.IsCurrent()) continue;
     if (const InodeNumber inode = child.number; !HasSpaceToDropLink(session, child)) {
       names.Unlock();
@@ -49,14 +47,15 @@ Task<> RunUnlink(const BatchUnlinkFunction& unlink, const std::string& name,
 
 }  // namespace
 
-Task<Result<bool>> CheckRemovable(Session& session, CachedInode& child, bool expects_directory) {
+Task<Result<bool>> CheckRemovable(NameLocks& names, CachedInode& child, bool expects_directory) {
   if (child.inode.IsDirectory() != expects_directory) {
     co_return MakePosixError(expects_directory ? ENOTDIR : EISDIR);
   }
   if (!expects_directory) co_return true;
   const Version version = child.version;
-  const bool is_empty = CO_TRY(co_await IsDirectoryEmpty(session, child));
-  if (!is_empty) co_return MakePosixError(ENOTEMPTY);
+  const std::optional<Result<bool>> is_empty = co_await names.IsChildEmpty(child);
+  if (!is_empty) co_return false;
+  if (!CO_TRY(*is_empty)) co_return MakePosixError(ENOTEMPTY);
   co_return child.version == version;
 }
 

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "fs/change.h"
-#include "fs/session.h"
+#include "fs/names/name_locks.h"
 
 namespace wutong::fs {
 
 // Fails unless `child` can be removed by an operation on a directory or on another file type.
-// Returns false if another task of this node changed it during the check.
-Task<Result<bool>> CheckRemovable(Session& session, CachedInode& child, bool expects_directory);
+// Returns false if another task of this node changed it during the check, or a stall has unlocked
+// `names`.
+Task<Result<bool>> CheckRemovable(NameLocks& names, CachedInode& child, bool expects_directory);
 
 // Decrements the link count of `child` in `change`, and frees or orphans it at 0.
 void DropLink(Session& session, Change& change, CachedInode& child, InodeNumber parent,

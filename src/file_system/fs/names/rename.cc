@@ -43,13 +43,26 @@ struct TreeLock {
   std::set<InodeNumber> target_ancestors;
 };
 
-Task<Result<TreeLock>> LockTree(Session& session, const RenameRequest& request) {
-  TreeLock tree{co_await session.rename_mutex.Acquire()};
-  tree.pin = CO_TRY(co_await session.locks.Acquire(
-      {.name = kRenameLock, .minimum = lock::kModeX, .tag = kUncachedTag}));
+Task<Result<>> LoadAncestors(Session& session, const RenameRequest& request, TreeLock& tree) {
   tree.source_ancestors = CO_TRY(co_await ListAncestors(session, request.source_parent));
   tree.target_ancestors = CO_TRY(co_await ListAncestors(session, request.target_parent));
-  co_return tree;
+  co_return {};
+}
+
+Task<Result<TreeLock>> LockTree(Session& session, const RenameRequest& request) {
+  for (int stall_count = 0;; ++stall_count) {
+    TreeLock tree{co_await session.rename_mutex.Acquire()};
+    tree.pin = CO_TRY(co_await session.locks.Acquire(
+        {.name = kRenameLock, .minimum = lock::kModeX, .tag = kUncachedTag}));
+    if (auto result =
+            co_await session.stalls.Watch(LoadAncestors(session, request, tree), stall_count)) {
+      CO_TRY(*std::move(result));
+      co_return tree;
+    }
+    tree = {};
+    std::ignore =
+        co_await LoadAncestors(session, request, tree);  // The next attempt reports errors.
+  }
 }
 
 // Returns one of `moved` that still needs LossIndex::CheckDirectory and adds it to `checked`, or 0.
@@ -123,10 +136,11 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
   std::optional<TreeLock> tree;
   NamingFlush flush(session);
   std::set<InodeNumber> checked_directories;
-  for (bool needs_tree_lock = false;;) {
+  NameLocks names(session, {{request.source_parent, request.source_name, true, false},
+                            {request.target_parent, request.target_name, true, true}});
+  names.SetStallHandler([&tree] { tree.reset(); });
+  for (bool needs_tree_lock = false;; names.Unlock()) {
     if (needs_tree_lock && !tree) tree = CO_TRY(co_await LockTree(session, request));
-    NameLocks names(session, {{request.source_parent, request.source_name, true, false},
-                              {request.target_parent, request.target_name, true, true}});
     CO_TRY(co_await names.Acquire());
     const auto get_child = [&names](size_t index) {
       const StoredEntry* entry = names.GetEntry(index);
@@ -147,6 +161,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     if (const InodeNumber directory = SelectUncheckedDirectory(
             session, {source, is_exchange ? target : nullptr}, checked_directories)) {
       names.Unlock();
+      tree.reset();
       CO_TRY(co_await session.loss_index.CheckDirectory(directory));
       continue;
     }
@@ -183,7 +198,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     if (!CO_TRY(co_await flush.FlushFile(names, *source))) continue;
     if (is_exchange && !CO_TRY(co_await flush.FlushFile(names, *target))) continue;
     if (target != nullptr && !is_exchange &&
-        !CO_TRY(co_await CheckRemovable(session, *target, source->inode.IsDirectory()))) {
+        !CO_TRY(co_await CheckRemovable(names, *target, source->inode.IsDirectory()))) {
       continue;
     }
     if (!names.IsCurrent()) continue;

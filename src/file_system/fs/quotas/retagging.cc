@@ -64,17 +64,34 @@ Task<Result<>> RetagLinkedFile(Session& session, InodeNumber parent, std::string
   });
 }
 
+// Takes IS on `parent`, and X on `child`.
+Task<Result<std::map<InodeNumber, LockedInode>>> LockParentAndChild(Session& session,
+                                                                    InodeNumber parent,
+                                                                    InodeNumber child) {
+  const auto lock_inode = [&session, child](InodeNumber number) {
+    return LockInodeBlock(session, {number, number == child ? lock::kModeX : lock::kModeIS});
+  };
+  const auto [first, second] = std::minmax(parent, child);
+  for (int stall_count = 0;; ++stall_count) {
+    std::map<InodeNumber, LockedInode> locked;
+    locked[first] = CO_TRY(co_await lock_inode(first));
+    if (auto result = co_await session.stalls.Watch(lock_inode(second), stall_count)) {
+      locked[second] = CO_TRY(*std::move(result));
+      co_return locked;
+    }
+    locked.clear();
+    std::ignore = co_await lock_inode(second);  // The next attempt reports any error.
+  }
+}
+
 // Returns whether `child` is now a marked directory. A directory needs no `name`.
 Task<Result<bool>> RetagEntry(Session& session, InodeNumber parent, InodeNumber child,
                               std::string name = {}) {
   CO_TRY(co_await WaitForCapacity(session, child));
   const bool was_cached = session.inodes.Find(child) != nullptr;
   // The parent's tag must not change meanwhile, or this could undo the work for its later one.
-  std::map<InodeNumber, LockedInode> locked;
-  for (const InodeNumber number : {std::min(parent, child), std::max(parent, child)}) {
-    locked[number] = CO_TRY(
-        co_await LockInodeBlock(session, {number, number == child ? lock::kModeX : lock::kModeIS}));
-  }
+  std::map<InodeNumber, LockedInode> locked =
+      CO_TRY(co_await LockParentAndChild(session, parent, child));
   if (!was_cached) session.idle_locks.Push(child);
   Inode& inode = locked[child].GetInode();
   bool needs_name_lock = false;

@@ -179,18 +179,28 @@ Task<Result<>> LockAndClean(Session& session, CleaningTarget target, bool is_bei
   using enum CleaningTarget::Kind;
   const bool may_share =
       target.kind == kBucket && is_being_changed && session.options.uses_name_locks;
-  for (;; co_await YieldToOtherTasks()) {
+  for (int stall_count = 0;; co_await YieldToOtherTasks()) {
     co_await session.log.WaitUntilOrphansAtMost(session.log.GetOrphanLimit());
     co_await session.log.WaitForCapacity();
-    const LockedInode locked = CO_TRY(co_await LockInodeBlock(
+    LockedInode locked = CO_TRY(co_await LockInodeBlock(
         session, {target.owner, may_share ? lock::kModeIX : lock::kModeX, lock::kModeX}));
     PreventTimeEstimates(session, target.owner, {});
-    if (CO_TRY(co_await (target.kind == kInode ? CleanInode(session, *locked.cached)
-                         : target.kind == kBucket
-                             ? CleanBucket(session, locked, target.number)
-                             : CleanPage(session, *locked.cached, target.number)))) {
-      co_return {};
+    CleaningStep step = target.kind == kInode ? CleanInode(session, *locked.cached)
+                        : target.kind == kBucket
+                            ? CleanBucket(session, locked, target.number)
+                            : CleanPage(session, *locked.cached, target.number);
+    if (auto is_clean = co_await session.stalls.Watch(std::move(step), stall_count)) {
+      if (CO_TRY(*std::move(is_clean))) co_return {};
+      continue;
     }
+    ++stall_count;
+    locked.pin = {};
+    // That task must outlast this one, which has a timeout.
+    if (target.kind == kBucket) {
+      session.membership.GetScope().Spawn(
+          WaitForStalledBucket(session, locked.cached, target.number));
+    }
+    co_await session.stalls.WaitUntilNoBlockIsBlocked();
   }
 }
 

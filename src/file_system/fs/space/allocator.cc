@@ -140,6 +140,19 @@ Task<Result<InodeNumber>> Allocator::AllocateDirectoryInode() {
   co_return inode.range.first;
 }
 
+void Allocator::AvoidGroupOfInode(InodeNumber inode) {
+  const GroupId group = GetGroupId(inode);
+  // The group stays preferred if all others are degraded.
+  if (!inode_runs_.empty() && GetGroupId(inode_runs_.front().range.first) == group) DropInodeRun();
+  membership_.GetScope().Spawn(AvoidGroupDuring(group, PrefetchLock(inode)));
+}
+
+Task<> Allocator::AvoidGroupDuring(GroupId group, Task<> wait) {
+  groups_.SetStalled(group, true);
+  co_await wait;
+  groups_.SetStalled(group, false);
+}
+
 Task<> Allocator::RotateLogGroup() {
   is_rotating_log_ = true;
   const GroupId group = groups_.SelectGroup(GroupUse::kLogRecords, {log_.GetGroup()});
@@ -207,11 +220,15 @@ Task<Result<BlockNumber>> Allocator::AllocateDataBlock(CachedInode& file,
 }
 
 Task<Result<BlockNumber>> Allocator::AllocateRange(GroupId group, uint64_t size) {
-  for (int attempt_count = 1;; ++attempt_count) {
-    Result<ReservedNumbers> numbers =
-        co_await counters_.ReserveNumbers(group, Region::kRanges, size);
-    if (numbers || attempt_count == kMaxRangeAttemptCount) {
-      co_return CO_TRY(std::move(numbers)).range.first;
+  for (int failure_count = 0, stall_count = 0;;) {
+    std::optional<Result<ReservedNumbers>> numbers =
+        co_await stalls_.Watch(counters_.ReserveNumbers(group, Region::kRanges, size), stall_count);
+    if (!numbers) {
+      ++stall_count;
+      membership_.GetScope().Spawn(AvoidGroupDuring(
+          group, IgnoreResult(counters_.ReserveNumbers(group, Region::kRanges, 0))));
+    } else if (*numbers || ++failure_count == kMaxRangeAttemptCount) {
+      co_return CO_TRY(*std::move(numbers)).range.first;
     }
     co_await groups_.WaitForGroups();
     group = groups_.SelectSpreadGroups(1).front();

@@ -8,6 +8,7 @@
 #include "fs/space/group_counters.h"
 #include "fs/space/group_selector.h"
 #include "fs/space/space_manager.h"
+#include "fs/stall_guard.h"
 
 namespace wutong::fs {
 
@@ -25,13 +26,14 @@ struct DataBlockRequest {
 class Allocator {
  public:
   Allocator(cluster::Membership& membership, lock::LockClient& locks, wal::WriteAheadLog& log,
-            GroupCounters& counters, GroupSelector& groups, SpaceManager& space)
+            GroupCounters& counters, GroupSelector& groups, SpaceManager& space, StallGuard& stalls)
       : membership_(membership),
         locks_(locks),
         log_(log),
         counters_(counters),
         groups_(groups),
-        space_(space) {}
+        space_(space),
+        stalls_(stalls) {}
 
   // The rights that a node holds on a new inode before any transaction names it. A directory also
   // needs kNameRead; on a file no peer would revoke that, and the lock would outlive the inode.
@@ -45,6 +47,8 @@ class Allocator {
   // In a large cluster, spreads this node's directories over other nodes. Otherwise it would master
   // the lock of each, which every node that uses the directory needs.
   Task<Result<InodeNumber>> AllocateDirectoryInode();
+  // Call if the lock of the new `inode` has stalled. Its group is avoided until that is granted.
+  void AvoidGroupOfInode(InodeNumber inode);
   // Returns a number that a transaction must claim, in the group of the file's other data unless
   // that is full, degraded or holds 256 MiB of it. Fails with ENOSPC if no disk has room even after
   // pending frees, which reserved data meets only if disks were lost since its reservation.
@@ -68,7 +72,9 @@ class Allocator {
   // Returns up to `count` numbers. Returns none if the group's header is slow to lock, as when a
   // failed node holds it; the group is then avoided.
   Task<Result<ReservedNumbers>> TakeNumbers(GroupId group, Region region, uint64_t count);
+  // Takes another group if `group` has no range left, or its header is blocked.
   Task<Result<BlockNumber>> AllocateRange(GroupId group, uint64_t size);
+  Task<> AvoidGroupDuring(GroupId group, Task<> wait);
 
   Task<Result<>> PrepareInodeRuns(size_t run_count);
   Task<> PrefetchLock(InodeNumber inode);
@@ -85,6 +91,7 @@ class Allocator {
   GroupCounters& counters_;
   GroupSelector& groups_;
   SpaceManager& space_;
+  StallGuard& stalls_;
 
   std::map<std::pair<GroupId, Region>, Pool> pools_;
   Semaphore inode_mutex_;

@@ -236,6 +236,7 @@ std::vector<GroupId> GroupSelector::SelectSpreadGroups(size_t count) {
   std::vector<GroupId> candidates;
   for (size_t group = 0; group < map.groups.size(); ++group) {
     if (map.IsHealthy(group) && !map.groups[group].has_slow_replica &&
+        !stalled_groups_.contains(group) &&
         GetFillLevel(GetUtilization(group)) <= best_rank_.condition.fill_level) {
       candidates.push_back(group);
     }
