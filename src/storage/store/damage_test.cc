@@ -350,7 +350,6 @@ TEST_F(DamageTest, EverySliceOfAPlaceholderReadsAsCorrupt) {
   }
 }
 
-// A known issue.
 TEST_F(DamageTest, PowerLossThatGarblesTheUnflushedSuperblockCopiesLosesNothing) {
   ASSERT_TRUE(Write(MakeExpectedBlock(kMarked)));
   // The disk's contents after each flush.
@@ -390,6 +389,42 @@ TEST_F(DamageTest, PowerLossThatGarblesTheUnflushedSuperblockCopiesLosesNothing)
   }
   EXPECT_EQ(garbled_count, 3);
   EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(DamageTest, TwoPowerLossesThatGarbleSuperblockCopiesLoseNothing) {
+  ASSERT_TRUE(Write(MakeExpectedBlock(kMarked)));
+  Checkpoint();
+  machine_.LosePower();
+  // The first power loss has garbled all copies of the checkpoint's last flush.
+  for (const auto& [page_index, page] : disk_->CopyImage()) {
+    if (page_index > 0 && std::string_view(page->data(), kPageSize).starts_with(kSuperblockMagic)) {
+      disk_->FlipBit((page_index * kPageSize) + kFrameHeaderSize);
+    }
+  }
+  const sim_runtime::SimulatedDisk::Image first_image = disk_->CopyImage();
+  const uint64_t flush_count = disk_->GetStatistics().flush_count;
+  const auto open_store = [this]() -> Task<> {
+    std::ignore = co_await OpenBlockStore(machine_, *disk_, options_);
+  };
+  {
+    TaskScope scope(machine_);
+    scope.Spawn(open_store());
+    const auto has_changed = [&] {
+      return disk_->GetStatistics().flush_count > flush_count &&
+             std::ranges::any_of(disk_->CopyImage(), [&](const auto& entry) {
+               return *entry.second != *first_image.at(entry.first);
+             });
+    };
+    ASSERT_TRUE(simulator_.RunUntil(has_changed, 10s));
+  }
+  // The second garbles the first write of the next opening.
+  for (const auto& [page_index, page] : disk_->CopyImage()) {
+    if (*page != *first_image.at(page_index)) {
+      disk_->FlipBit((page_index * kPageSize) + kFrameHeaderSize);
+    }
+  }
+  ASSERT_TRUE(Restart());
+  EXPECT_EQ(Run(store_->Read({kMarked})).value().data.GetView(), kMarker);
 }
 
 TEST_F(DamageTest, ErasedDiskFailsAtTheNextReadOrCheckpoint) {

@@ -12,6 +12,9 @@ constexpr size_t kMaxPrewriteSize = kMiB;
 // Bounds the memory held by the data writes of a batch that nobody waits for.
 constexpr size_t kMaxDelayedDataSize = kMiB;
 constexpr size_t kMaxLightBatchSize = 256 * kKiB;
+constexpr Duration kMinDistantMarkerInterval = 10ms;
+// A replay searches eight times as far.
+constexpr size_t kMaxDistantMarkerStride = 512 * kKiB;
 
 }  // namespace
 
@@ -26,6 +29,7 @@ Journal::Journal(EventLoop& loop, StoreDisk& disk, JournalPosition tail, Journal
       committed_sequence_(head.sequence),
       scope_(loop) {
   scope_.Spawn(CommitBatches());
+  scope_.Spawn(WriteDistantMarkers());
 }
 
 uint64_t Journal::GetUsedBytes() const { return head_.offset - tail_offset_ + open_.size; }
@@ -116,20 +120,43 @@ Task<Result<>> Journal::WaitUntilDurable(uint64_t sequence, Duration delay) {
 Task<Result<>> Journal::WriteBatch() {
   SealedBatch batch = std::move(sealed_batches_.front());
   sealed_batches_.pop_front();
+  // The device may reorder two writes of one page.
+  while (distant_marker_offset_ < head_.offset + kPageSize) co_await batch_finished_.Wait();
   CO_TRY(co_await disk_.Write(std::move(batch.writes), /*is_durable=*/true));
   ++durable_sequence_;
   committed_sequence_ = durable_sequence_ - (batch.needs_successor ? 1 : 0);
   co_return {};
 }
 
-Task<Result<>> Journal::WriteCommitMarker() {
-  const Buffer header = Encode(BatchHeader{head_.journal_id, head_.sequence + 1});
+Task<Result<>> Journal::WriteMarker(uint64_t offset, bool is_durable) {
+  const Buffer header = Encode(BatchHeader{head_.journal_id, durable_sequence_ + 1});
   std::vector<DiskWrite> writes;
-  AddDiskWrite(writes, kJournalOffset + (head_.offset % GetCapacity()),
+  AddDiskWrite(writes, kJournalOffset + (offset % GetCapacity()),
                EncodeFrame(kBatchMagic, {&header, 1}));
-  CO_TRY(co_await disk_.Write(std::move(writes), /*is_durable=*/true));
+  return disk_.Write(std::move(writes), is_durable);
+}
+
+Task<Result<>> Journal::WriteCommitMarker() {
+  CO_TRY(co_await WriteMarker(head_.offset, /*is_durable=*/true));
   committed_sequence_ = durable_sequence_;
   co_return {};
+}
+
+Task<> Journal::WriteDistantMarkers() {
+  // Rounding to it reuses each page, which a sparse file must allocate.
+  const uint64_t stride =
+      std::min(CountPages(GetCapacity() / 16) * kPageSize, kMaxDistantMarkerStride);
+  for (uint64_t marked_sequence = durable_sequence_;; co_await Sleep(kMinDistantMarkerInterval)) {
+    while (marked_sequence == durable_sequence_) co_await batch_finished_.Wait();
+    const uint64_t offset = (head_.offset / stride + 2) * stride;
+    marked_sequence = durable_sequence_;
+    // So full a ring is being checkpointed, and the superblock records the sequence number too.
+    if (offset + kPageSize > tail_offset_ + GetCapacity()) continue;
+    distant_marker_offset_ = offset;
+    std::ignore = co_await WriteMarker(offset, /*is_durable=*/false);
+    distant_marker_offset_ = kNoOffset;
+    batch_finished_.NotifyAll();
+  }
 }
 
 Task<> Journal::CommitBatches() {

@@ -16,6 +16,9 @@ namespace wutong::store {
 // the damage of an acknowledged batch. A StampedFrame shows it, but not for data pages. Any other
 // batch is acknowledged only when a successor is durable too. If none is ready, that is a commit
 // marker: an empty batch, which the next one overwrites.
+//
+// Damage that erases the last batches leaves what a torn write does. So a copy of that marker
+// follows each acknowledgement within 10 ms, in a distant part of the ring's free space.
 class Journal {
  public:
   // The ring holds the durable batches between `tail` and `head`.
@@ -44,6 +47,8 @@ class Journal {
   void Trim(JournalPosition tail) { tail_offset_ = tail.offset; }
 
  private:
+  static constexpr uint64_t kNoOffset = UINT64_MAX;
+
   struct OpenBatch {
     Encoder records;
     uint32_t record_count = 0;
@@ -61,7 +66,9 @@ class Journal {
   void AdvanceDeadline(TimePoint deadline);
   void AddRingWrites(std::vector<DiskWrite>& writes, const Buffer& frame);
   Task<Result<>> WriteBatch();
+  Task<Result<>> WriteMarker(uint64_t offset, bool is_durable);
   Task<Result<>> WriteCommitMarker();
+  Task<> WriteDistantMarkers();
   Task<> CommitBatches();
 
   EventLoop& loop_;
@@ -70,7 +77,8 @@ class Journal {
   JournalPosition head_;  // After the last sealed batch.
   uint64_t prewritten_offset_;
   uint64_t durable_sequence_;
-  uint64_t committed_sequence_;  // The last batch that may be acknowledged.
+  uint64_t committed_sequence_;                 // The last batch that may be acknowledged.
+  uint64_t distant_marker_offset_ = kNoOffset;  // Of the one that is being written.
   OpenBatch open_;
   std::deque<SealedBatch> sealed_batches_;
   Condition work_added_;

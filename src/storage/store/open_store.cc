@@ -105,7 +105,7 @@ Task<Result<std::unique_ptr<BlockStore>>> RecoverStore(std::unique_ptr<StoreStat
   }));
   CO_TRY(co_await state->space_map.MarkAllocated(state->memtable.GetGenerations().back()->extents));
   // An older copy may refer to pages that are about to be reused, and this one may not be durable.
-  CO_TRY(co_await state->disk.WriteSuperblock(superblock));
+  CO_TRY(co_await state->disk.RewriteSuperblock());
 
   int64_t write_counter_offset = superblock.write_counter_offset;
   if (replay.has_lost_batches && IsRuleEnabled("lost_batch_resets_write_counter")) {

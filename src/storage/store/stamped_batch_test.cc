@@ -146,6 +146,17 @@ TEST_F(StampedBatchTest, TornWriteIsNeverTakenForDamage) {
   EXPECT_THAT(outcome_counts, testing::ElementsAre(testing::Key("applied"), testing::Key("torn")));
 }
 
+TEST_F(StampedBatchTest, ErasedLastBatchResetsWriteCounter) {
+  WriteLastBatch();
+  simulator_.RunFor(20ms);
+  for (const char value : {'\0', 'x'}) {
+    // Its flush stands for the device's write-back of its cache.
+    OverwriteBytes(0, kFramePageCount * kPageSize, value);
+    image_ = disk_->CopyImage();
+    EXPECT_EQ(GetOutcome(), "lost");
+  }
+}
+
 TEST_F(StampedBatchTest, ErasedBatchBeforeLastOneResetsWriteCounter) {
   WriteLastBatch();
   ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));

@@ -88,15 +88,29 @@ Task<Result<>> StoreDisk::WriteSuperblock(Superblock superblock) {
   superblock.commit_number = superblock_.commit_number + 1;
   const Buffer page = EncodeSuperblock(superblock);
   // A power loss can garble every sector that is being written, so the copies take two flushes.
+  // During each, one of the first two copies is valid and is not written.
+  const uint64_t first_offset = is_second_copy_current_ ? 0 : kPageSize;
   std::vector<DiskWrite> first_copy;
   std::vector<DiskWrite> other_copies;
   for (const uint64_t offset : ListSuperblockOffsets(superblock.layout, disk_.GetSize())) {
-    AddDiskWrite(first_copy.empty() ? first_copy : other_copies, offset, page);
+    AddDiskWrite(offset == first_offset ? first_copy : other_copies, offset, page);
   }
   CO_TRY(co_await Write(std::move(first_copy), /*is_durable=*/true));
   CO_TRY(co_await Write(std::move(other_copies), /*is_durable=*/true));
   superblock_ = superblock;
+  is_second_copy_current_ = true;
   co_return {};
+}
+
+bool StoreDisk::IsCurrentCopy(const Result<Superblock>& copy) const {
+  return copy && copy->layout.disk_id == GetLayout().disk_id &&
+         copy->commit_number == superblock_.commit_number;
+}
+
+Task<Result<>> StoreDisk::RewriteSuperblock() {
+  is_second_copy_current_ =
+      IsCurrentCopy(DecodeSuperblock(co_await ReadFromDevice(kPageSize, kPageSize)));
+  co_return co_await WriteSuperblock(superblock_);
 }
 
 void StoreDisk::VerifySize() {
@@ -114,8 +128,8 @@ Task<Result<>> StoreDisk::VerifySuperblock() {
   std::vector<std::string> errors;
   for (size_t index = 0; const uint64_t offset : offsets) {
     const Result<Superblock> copy = DecodeSuperblock(pages[index++]);
-    if (copy && copy->layout.disk_id == GetLayout().disk_id &&
-        copy->commit_number == superblock_.commit_number) {
+    if (offset == kPageSize) is_second_copy_current_ = IsCurrentCopy(copy);
+    if (IsCurrentCopy(copy)) {
       if (copy->layout.format_version == 1) co_return status_;  // It has no other copy.
       continue;
     }

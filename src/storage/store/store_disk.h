@@ -38,6 +38,8 @@ class StoreDisk {
 
   // Durably replaces every copy, and increments the commit number.
   Task<Result<>> WriteSuperblock(Superblock superblock);
+  // Does that with the present superblock, whose copies may differ after a crash.
+  Task<Result<>> RewriteSuperblock();
   // Reads every copy. Fails the disk if none is valid, as when it is dead, truncated or erased.
   Task<Result<>> VerifySuperblock();
   // Fails the disk if its file has been truncated. Reads nothing.
@@ -77,11 +79,13 @@ class StoreDisk {
   // Returns the disk's failure if the superblock is gone too, and otherwise records damage.
   Task<std::unexpected<Error>> ClassifyReadError(std::string description);
   void NotifyDamage();
+  bool IsCurrentCopy(const Result<Superblock>& copy) const;
 
   EventLoop& loop_;
   Disk& disk_;
   Superblock superblock_;
   Semaphore superblock_mutex_;
+  bool is_second_copy_current_ = true;
   Result<> status_;
   OperationTracker full_host_waits_;
   TimePoint next_warning_time_;
