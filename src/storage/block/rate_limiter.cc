@@ -33,6 +33,7 @@ constexpr int kHoldGrowthFactor = 32;
 
 constexpr Duration kQuotaPeriod = 100ms;
 constexpr Duration kPeriodTolerance = 4ms;
+constexpr int kMaxStallIntervalPeriodCount = 50;
 constexpr int kMinPeriodicStallCount = 5;
 // Of the part of a quota that foreground requests leave.
 constexpr int64_t kMinimumRateQuotaPercent = 55;
@@ -43,6 +44,15 @@ constexpr Duration kSustainedDecayTime = 20s;
 int64_t ComputeRate(int64_t byte_count, Duration duration) {
   return std::llround(static_cast<double>(byte_count) /
                       std::chrono::duration<double>(duration).count());
+}
+
+// A load that is close to the quota exceeds it only in some periods. Other stalls have more chances
+// to match such an interval, so its tolerance is lower.
+bool IsPeriodicInterval(Duration interval) {
+  const int64_t period_count = (interval + (kQuotaPeriod / 2)) / kQuotaPeriod;
+  return period_count > 0 && period_count <= kMaxStallIntervalPeriodCount &&
+         abs(interval - (period_count * kQuotaPeriod)) <
+             (period_count == 1 ? kPeriodTolerance : kPeriodTolerance / 2);
 }
 
 // Returns whether a request has stalled, and updates the `typical_duration` of its kind.
@@ -122,12 +132,13 @@ void RateLimiter::DetectPeriodicStalls(TimePoint now, int64_t quota) {
   const Duration interval = now - last_stall_time_;
   if (interval < kMinStallDuration) return;  // Another request of the same stall.
   last_stall_time_ = now;
-  periodic_stall_count_ =
-      abs(interval - kQuotaPeriod) < kPeriodTolerance ? periodic_stall_count_ + 1 : 1;
-  if (periodic_stall_count_ == 1) foreground_bytes_ = 0;
+  periodic_stall_count_ = IsPeriodicInterval(interval) ? periodic_stall_count_ + 1 : 1;
+  if (periodic_stall_count_ == 1) {
+    first_stall_time_ = now;
+    foreground_bytes_ = 0;
+  }
   if (periodic_stall_count_ < kMinPeriodicStallCount) return;
-  const int64_t foreground_rate =
-      ComputeRate(foreground_bytes_, (periodic_stall_count_ - 1) * kQuotaPeriod);
+  const int64_t foreground_rate = ComputeRate(foreground_bytes_, now - first_stall_time_);
   minimum_limit_ = (quota - foreground_rate) * kMinimumRateQuotaPercent / 100;
   minimum_limit_end_time_ = now + kMaxHoldDuration;
 }

@@ -63,6 +63,7 @@ class RateLimiter {
   int64_t growth_bytes_ = 0;  // Of the background requests since `growth_start_time_`.
   TimePoint hold_end_time_;
 
+  TimePoint first_stall_time_;
   TimePoint last_stall_time_;
   int periodic_stall_count_ = 0;
   int64_t foreground_bytes_ = 0;  // Since the first of those stalls.
