@@ -1,4 +1,4 @@
-# A deletion beside a full substitute missed its time limit again (open)
+# A deletion beside a full substitute missed its time limit again
 
 **Found by** one of three whole CI runs. `leads_deletion_fails_substitute_disk` ended after 68 s with its deletion still running, no failed disk, and the substitute at 100.5%.
 
@@ -10,3 +10,5 @@ but not those of small blocks, nor a resync that may use the reserve; two replic
 **Meanwhile** exactly that outcome is an expected failure. A failed disk, an error of the deletion, or an unfinished one beside a substitute below 99% still fails the test. Its limit is unchanged.
 
 **Next.** Force the state with a rebalancing that is in progress at the failure, and apply the 98% to every copy that cannot finish.
+
+**Since then** [entry 2380](2380-copies-filled-a-substitute.md) has forced both states and fixed them, and the test is strict again.

@@ -77,7 +77,4 @@ def test_promise_is_kept(name):
             pytest.skip(f"{name} could not set up its case: {outcome.get_last_line()}")
         if outcome.exit_code != 0:  # Not strict, because a script can miss its race.
             pytest.xfail(outcome.get_last_line())
-    open_outcome = LISTS["open_outcomes"].get(name)
-    if open_outcome and outcome.get_last_line().endswith(open_outcome):
-        pytest.xfail(outcome.get_last_line())
     assert outcome.has_verdict() and outcome.exit_code == 0, outcome.get_last_line()

@@ -466,6 +466,20 @@ TEST_F(DamageTest, LowerReplicaCountKeepsTheLastValidCopyOfUnreadBlocks) {
   EXPECT_EQ(CountCorruptBlocks(), 0);
 }
 
+TEST_F(DamageTest, ReturningDiskRepairsUnreadDamageBeforeItDisplacesItsReplacement) {
+  WriteBlocks(5000);
+  const size_t returning = cluster_.GetSecondIndex();
+  cluster_.KillAndFence(returning);
+  cluster_.GetSimulator().RunFor(11min);
+  ASSERT_TRUE(cluster_.GetLatestMap().IsHealthy(cluster_.GetGroup()));
+  for (const size_t node : {size_t{0}, returning}) DamageEveryCopy(node);
+  cluster_.RestartAndSettle();
+  cluster_.GetSimulator().RunFor(20s);
+  ASSERT_THAT(cluster_.ListReplicaIndexes(cluster_.GetGroup()),
+              testing::UnorderedElementsAre(0, returning));
+  EXPECT_EQ(CountCorruptBlocks(), 0);
+}
+
 TEST_F(DamageTest, DisplacedDiskKeepsLastValidCopyUntilPlaceholdersAreRepaired) {
   WriteBlocks(5000);
   const BlockNumber number = cluster_.GetNumber(kDamagedIndex);
@@ -520,11 +534,12 @@ TEST_F(DamageTest, RestartsBesideAPermanentlyLostBlockDoNotGrowTheMap) {
 class RemovedDiskTest : public DamageTest {
  protected:
   // Node 0 loses a leaf that `change_leaf` has changed since the other replica left.
-  void LoseLeafAndReturnRemovedDisk(const std::function<void()>& change_leaf) {
+  void LoseLeafAndReturnRemovedDisk(const std::function<void()>& change_leaf,
+                                    Duration checkpoint_delay = 20s) {
     const size_t removed = cluster_.GetSecondIndex();
     cluster_.KillAndFence(removed);
     change_leaf();
-    cluster_.GetSimulator().RunFor(20s);
+    cluster_.GetSimulator().RunFor(checkpoint_delay);
     cluster_.KillAndFence(0);
     DamageEveryCopy(0);
     cluster_.Start(0);
@@ -540,10 +555,53 @@ class RemovedDiskTest : public DamageTest {
 TEST_F(RemovedDiskTest, SuppliesMetadataOfALostLeafThatHasChanged) {
   WriteBlocks();
   LoseLeafAndReturnRemovedDisk([&] { cluster_.WriteText(kDamagedIndex, MakeText(kDamagedIndex)); });
-  // Nothing proves that the returned rows are current, so they are hidden until the loss is
-  // accepted.
+  EXPECT_EQ(CountCorruptBlocks(), 0);
+  ExpectIntactReplicas();
+}
+
+// The parameter is the number of blocks that one tombstone discards.
+class DiscardBesideRemovedDiskTest : public RemovedDiskTest,
+                                     public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(DiscardBesideRemovedDiskTest, SuppliesMetadataAndRevivesNoBlock) {
+  stride_ = 8;
+  WriteBlocks();
+  const uint64_t first_index = GetIndex(kDamagedIndex) + 1;
+  for (uint64_t offset = 0; offset < 6; ++offset) cluster_.WriteText(first_index + offset, "old");
+  cluster_.GetSimulator().RunFor(20s);
+  LoseLeafAndReturnRemovedDisk(
+      [&] {
+        // The first tombstone expires on node 0, and the second does not.
+        cluster_.DiscardBlocks(first_index, GetParam());
+        cluster_.WriteText(first_index + 2, "new");
+        cluster_.GetSimulator().RunFor(1min);
+        cluster_.WriteText(first_index + 3, "new");
+        cluster_.GetSimulator().RunFor(14s);
+        cluster_.DiscardBlocks(first_index + 4, GetParam());
+      },
+      /*checkpoint_delay=*/6s);
+  EXPECT_EQ(CountCorruptBlocks(), 0);
+  const std::string kept = GetParam() == 1 ? "old" : "";
+  const std::array<std::string, 6> expected_texts{"", kept, "new", "new", "", kept};
+  for (uint64_t offset = 0; offset < expected_texts.size(); ++offset) {
+    const Result<Block> block = cluster_.ReadBlock(first_index + offset);
+    EXPECT_TRUE(block && block->data.GetView() == expected_texts[offset]) << "offset=" << offset;
+  }
+  ExpectIntactReplicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(BlockCounts, DiscardBesideRemovedDiskTest, testing::Values(1, 2));
+
+TEST_F(RemovedDiskTest, ServesNoMetadataOfALeafWhoseLatestRowIsLost) {
+  WriteBlocks();
+  LoseLeafAndReturnRemovedDisk([&] {
+    cluster_.WaitForCopyOfRecentWrites();
+    const Block lost_block = cluster_.MakeTextBlock(kDamagedIndex, MakeText(kDamagedIndex));
+    ASSERT_TRUE(cluster_.RunTask(0, cluster_.GetStore(0).Write({lost_block}, {})));
+  });
+  // Any of the returned rows may be the outdated one, so all are hidden until the loss is accepted.
+  EXPECT_TRUE(IsCorrupt(cluster_.ReadBlock(kDamagedIndex)));
   const size_t corrupt_count = CountCorruptBlocks();
-  EXPECT_GT(corrupt_count, 0);
   size_t salvaged_count = 0;
   const SalvageFunction salvage = [&salvaged_count](const Block& block) {
     ++salvaged_count;

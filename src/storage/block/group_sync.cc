@@ -1,22 +1,19 @@
 #include "block/group_sync.h"
 
 #include "base/safety_rules.h"
+#include "block/copy_space.h"
+#include "block/leaf_reconstruction.h"
 #include "block/past_members.h"
 #include "block/range_merge.h"
 #include "block/store_access.h"
-#include "cluster/member/space_ledger.h"
 #include "runtime/combinators.h"
 #include "store/damaged_ranges.h"
 
 namespace wutong::block {
 namespace {
 
-// Of the store's reserve. It is below that of home writes, which must fit after a resync.
-constexpr double kResyncReserveShare = 0.375;
 constexpr rpc::CallOptions kBackground{rpc::Channel::kBackground};
 constexpr int kFetchWorkerCount = 4;
-// A smaller block may be metadata, which must fit on a disk that is full for file data.
-constexpr size_t kMinFileDataBytes = 16 * kKiB;
 
 // Keeps non-urgent syncs waiting for its lifetime.
 class UrgentSyncGuard {
@@ -166,7 +163,10 @@ class GroupCopier {
     for (const store::DamagedRange& damaged : damage) {
       if (!source_damage_.insert(damaged).second || policy_.is_source_redundant) continue;
       if (context_.kind == SyncKind::kResync) {
-        const bool has_lost_rows = CO_TRY(co_await store::HasLostRows(server_.store, damaged));
+        bool has_lost_rows = CO_TRY(co_await store::HasLostRows(server_.store, damaged));
+        if (!has_lost_rows) {
+          has_lost_rows = CO_TRY(co_await ReconstructLostRows(server_, context_, damaged));
+        }
         pending_damage_.emplace_back(damaged, has_lost_rows);
       } else if (context_.kind == SyncKind::kMerge &&
                  (policy_.is_source_authoritative || damaged.end_version > policy_.floor)) {
@@ -508,41 +508,11 @@ class GroupCopier {
     co_return {};
   }
 
-  // Nothing in a group can be deleted before its merge ends, so a merge may use at most half of the
-  // space that the store reserves for logs and metadata. So may a resync that it lets finish: the
-  // copies that fill the disk, such as a substitute's, are dropped only once their groups are
-  // healthy.
-  bool MayUseReserve() const {
-    if (context_.kind == SyncKind::kRecentWrites) return false;
-    const uint64_t remaining_bytes =
-        context_.kind == SyncKind::kResync ? progress_.remaining_bytes : 0;
-    const store::StoreUsage usage = server_.store.GetUsage();
-    return usage.used_bytes + std::max<uint64_t>(remaining_bytes, kMaxBlockSize) <
-           usage.capacity_bytes +
-               (usage.reserved_bytes *
-                (context_.kind == SyncKind::kResync ? kResyncReserveShare : 0.5));
-  }
-
   Task<Result<>> WriteLocally(std::vector<Block> blocks, size_t max_write_bytes = kMaxBlockSize) {
     CHECK(!blocks.empty());
     server_.replicas.RecordTombstones(blocks);
-    const bool is_file_data = std::ranges::any_of(blocks, [this](const Block& block) {
-      return block.data.size() >= kMinFileDataBytes &&
-             block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
-    });
-    store::StoreWriteOptions options{.is_file_data = is_file_data && !MayUseReserve()};
-    // The planner's sizes can be outdated, and a substitute is chosen without room. A copy that
-    // cannot finish leaves space for writers, and for the tombstones of the deletions that free it.
-    if (const store::StoreUsage usage = server_.store.GetUsage();
-        context_.kind != SyncKind::kMerge && options.is_file_data &&
-        usage.used_bytes + blocks.front().data.size() >
-            cluster::kRepairFillLimit * usage.capacity_bytes) {
-      co_return MakeError(ErrorCode::kNoSpace,
-                          "the disk is full: remaining_bytes={} used_bytes={} capacity_bytes={}",
-                          progress_.remaining_bytes, usage.used_bytes, usage.capacity_bytes);
-    }
-    // Otherwise a copy would take the space that the log record of a deletion needs.
-    if (context_.kind != SyncKind::kMerge) options.reserve_share = kResyncReserveShare;
+    store::StoreWriteOptions options =
+        CO_TRY(AdmitCopiedBlocks(server_, context_, blocks, progress_));
     // The journal record and flush of an unpaced write would hold the throttle while each of them
     // waits behind a foreground queue.
     const size_t max_unpaced_bytes =

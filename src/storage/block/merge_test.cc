@@ -277,6 +277,63 @@ TEST(FullSubstituteTest, CopyOfRecentWritesLeavesSpaceForTombstones) {
   EXPECT_LT(GetUtilization(cluster, substitute), cluster::kFullSubstituteUtilization);
 }
 
+TEST(FullSubstituteTest, CopyOfSmallRecentWritesLeavesSpaceForTombstones) {
+  for (const size_t block_size : {2, 5000}) {
+    BlockScenario cluster(3);
+    cluster.disk_bytes = 64 * kMiB;
+    cluster.StartHealthy();
+    const size_t substitute = 3 - cluster.GetSecondIndex();
+    FillDisk(cluster, substitute, 0.96);
+    std::vector<Block> blocks;
+    for (uint64_t index = 0; index < 2 * kMiB / (block_size + 100); ++index) {
+      blocks.push_back(
+          cluster.MakeTextBlock(kFirstFileDataIndex + index, std::string(block_size, 'x')));
+      if (blocks.size() == 100) cluster.WriteBlocks(std::exchange(blocks, {}));
+    }
+    cluster.KillAndFence(cluster.GetSecondIndex());
+    cluster.GetSimulator().RunFor(30s);
+    EXPECT_GT(cluster.GetMetric(substitute, "resync_recent_bytes_total"), 0);
+    EXPECT_LT(GetUtilization(cluster, substitute), cluster::kFullSubstituteUtilization)
+        << "block_size=" << block_size;
+  }
+}
+
+TEST(FullSubstituteTest, CopyOfRecentMetadataCompletes) {
+  BlockScenario cluster(3);
+  cluster.disk_bytes = 64 * kMiB;
+  cluster.StartHealthy();
+  const size_t substitute = 3 - cluster.GetSecondIndex();
+  FillDisk(cluster, substitute, 0.995);
+  cluster.WriteText(1, "recent");
+  cluster.KillAndFence(cluster.GetSecondIndex());
+  cluster.WaitForCopyOfRecentWrites();
+  EXPECT_EQ(cluster.ReadStoredText(substitute, 1), "recent");
+}
+
+TEST(FullSubstituteTest, MoveThatIsInProgressLeavesSpaceForTombstones) {
+  BlockScenario cluster;
+  cluster.disk_bytes = 64 * kMiB;
+  cluster.StartHealthy();
+  for (uint64_t index = 0; index < 8; ++index) {
+    cluster.WriteText(kFirstFileDataIndex + index, std::string(256 * kKiB, 'x'));
+  }
+  cluster.GetSimulator().RunFor(20s);
+  Event listing_resumed;
+  for (size_t node = 0; node < cluster.GetClientIndex(); ++node) {
+    cluster.GetHooks(node).before_listing = [&](BlockRange) { return listing_resumed.Wait(); };
+  }
+  ASSERT_TRUE(cluster.RequestDrain(cluster.GetSecondIndex()));
+  ASSERT_TRUE(cluster.WaitUntil([&] { return GetGroupRecord(cluster).write_set.size() == 3; }));
+  const size_t target = cluster.ListReplicaIndexes(cluster.GetGroup()).back();
+  cluster.KillAndFence(6 - cluster.GetSecondIndex() - target);
+  // Writers take the room that the move was planned for.
+  FillDisk(cluster, target, 0.96);
+  listing_resumed.Set();
+  EXPECT_FALSE(cluster.WaitUntil(
+      [&] { return GetUtilization(cluster, target) >= cluster::kFullSubstituteUtilization; }, 30s));
+  EXPECT_GT(cluster.GetMetric(target, "resync_copied_bytes_total"), 0);
+}
+
 TEST(FullDiskTest, AcceptsCopyOfLogWithManySmallRecords) {
   constexpr uint64_t kRecordCount = 1600;
   BlockScenario cluster(3);

@@ -7,6 +7,7 @@ namespace wutong::block {
 // Of the copy of one group.
 struct SyncProgress : IntrusiveListHook {
   uint64_t remaining_bytes = 0;  // An estimate.
+  uint64_t excess_bytes = 0;     // Of small blocks that it has added to a full substitute.
 };
 
 // Adds up the copies to all disks of a node.

@@ -3,6 +3,7 @@
 #include "block/coalesced_operation.h"
 #include "block/group_sync.h"
 #include "block/retry_backoff.h"
+#include "block/scrubber.h"
 
 namespace wutong::block {
 namespace {
@@ -32,6 +33,7 @@ class ResyncService {
 
     SyncContext context;
     SyncProgress progress;
+    bool has_unverified_copy = false;  // From before the session. A resync does not read it.
     bool is_copy_complete = false;
     TaskScope scope;
   };
@@ -57,6 +59,7 @@ class ResyncService {
     }
     if (context && !sessions_.contains(group)) {
       Session& session = sessions_.try_emplace(group, scope_.GetLoop(), *context).first->second;
+      session.has_unverified_copy = stored_groups_.contains(group);
       meter_.AddSync(session.progress);
       session.scope.Spawn(RunSession(session));
     }
@@ -121,6 +124,10 @@ class ResyncService {
     SyncContext context = session.context;
     session.is_copy_complete = false;
     if (context.kind == SyncKind::kMerge) co_return co_await AttemptMerge(session);
+    if (context.kind == SyncKind::kResync && session.has_unverified_copy) {
+      CO_TRY(co_await VerifyEarlierCopy(server_, context.group));
+      session.has_unverified_copy = false;
+    }
     cluster::DiskList sources;
     for (const cluster::Replica& replica : map_.groups[context.group].write_set) {
       if (replica.is_complete) sources.push_back(replica.disk);

@@ -25,6 +25,10 @@ bool NeedsVerification(const ServerContext& server, GroupId group) {
          HasCompleteReplica(server, group);
 }
 
+bool IsHealthy(const ServerContext& server, GroupId group) {
+  return server.membership.GetMap().IsHealthy(group);
+}
+
 // Whether a repair can ask every assigned disk for its copy.
 bool AreAssignedDisksOnline(const cluster::ClusterMap& map, GroupId group) {
   return std::ranges::all_of(map.groups[group].assigned_disks,
@@ -36,12 +40,17 @@ Task<> WaitForNewDamage(store::BlockStore& store, uint64_t known_count) {
   co_await Sleep(kPauseAfterDamage);
 }
 
-// One pass over the complete replicas of a disk, in the order of their block numbers. Without
+// One pass over the replicas of a disk, in the order of their block numbers. Without
 // `bytes_per_second` it is a verification, which has no rate limit and saves no position.
 class ScrubPass {
  public:
-  ScrubPass(ServerContext& server, std::optional<size_t> bytes_per_second, ScrubPosition position)
+  using GroupFilter = bool (*)(const ServerContext&, GroupId);
+
+  // A group is scrubbed only while `is_scrubbed` accepts it.
+  ScrubPass(ServerContext& server, GroupFilter is_scrubbed,
+            std::optional<size_t> bytes_per_second = std::nullopt, ScrubPosition position = {})
       : server_(server),
+        is_scrubbed_(is_scrubbed),
         bytes_per_second_(bytes_per_second),
         position_(position),
         saved_position_(position),
@@ -67,10 +76,7 @@ class ScrubPass {
   }
 
  private:
-  bool IsScrubbed(GroupId group) const {
-    return bytes_per_second_ ? HasCompleteReplica(server_, group)
-                             : NeedsVerification(server_, group);
-  }
+  bool IsScrubbed(GroupId group) const { return is_scrubbed_(server_, group); }
 
   Task<Result<>> ScrubGroup(GroupId group) {
     if (!IsScrubbed(group)) co_return {};
@@ -123,7 +129,10 @@ class ScrubPass {
           AreAssignedDisksOnline(server_.membership.GetMap(), GetGroupId(number));
       if (const Result<> repair = co_await server_.replicas.RepairBlock(number); !repair) {
         Log(LogLevel::kError, "scrub: {}", repair.error().message);
-        may_lack_valid_block_ |= !IsCorrupt(repair) || !asks_all_disks;
+        // The disk's status reports a placeholder, so the other disks keep their copies.
+        const bool is_reported =
+            std::ranges::count(server_.store.ListPlaceholders(GetGroupId(number)), number) > 0;
+        may_lack_valid_block_ |= !is_reported && (!IsCorrupt(repair) || !asks_all_disks);
       }
     }
     co_return byte_count;
@@ -143,6 +152,7 @@ class ScrubPass {
   }
 
   ServerContext& server_;
+  GroupFilter is_scrubbed_;
   std::optional<size_t> bytes_per_second_;
   bool may_lack_valid_block_ = false;  // Which a later attempt could repair.
   ScrubPosition position_;
@@ -151,6 +161,13 @@ class ScrubPass {
 };
 
 }  // namespace
+
+Task<Result<>> VerifyEarlierCopy(ServerContext& server, GroupId group) {
+  ScrubPass pass(server, IsHealthy);
+  if (co_await pass.VerifyGroup(group) || !IsHealthy(server, group)) co_return {};
+  co_return MakeError(ErrorCode::kCorrupt, "disk {} has blocks of group {} that await their repair",
+                      server.disk, group);
+}
 
 void SurplusGroups::HandleMapChange(const ServerContext& server,
                                     const std::vector<GroupId>& changed_groups) {
@@ -181,7 +198,7 @@ Task<> VerifySurplusGroups(ServerContext& server, SurplusGroups& groups) {
     });
     bool has_failed = false;
     for (const GroupId group : queue) {
-      ScrubPass pass(server, /*bytes_per_second=*/std::nullopt, {});
+      ScrubPass pass(server, NeedsVerification);
       if (co_await pass.VerifyGroup(group)) {
         groups.unverified.erase(group);
         groups.verified->insert(group);
@@ -196,13 +213,13 @@ Task<> RunScrubber(ServerContext& server, BlockServerOptions options) {
   if (const ScrubPosition position = co_await LoadScrubPosition(server.store);
       position != ScrubPosition{}) {
     co_await Sleep(kPauseBeforeResumption);
-    ScrubPass pass(server, options.scrub_bytes_per_second, position);
+    ScrubPass pass(server, HasCompleteReplica, options.scrub_bytes_per_second, position);
     co_await pass.Run();
   }
   // Earlier damage counts as new: the end of the disk's last service may have cancelled its pass.
   for (uint64_t damage_count = 0;;) {
     co_await RunWithTimeout(WaitForNewDamage(server.store, damage_count), options.scrub_pause);
-    ScrubPass pass(server, options.scrub_bytes_per_second, {});
+    ScrubPass pass(server, HasCompleteReplica, options.scrub_bytes_per_second);
     co_await pass.Run();
     damage_count = (co_await RunWithTimeout(server.store.WaitForDamage(0), 0ns)).value_or(0);
   }

@@ -107,6 +107,11 @@ TEST_F(FaultCampaignTest, OperatorLosesNothingWithCorruptUnacknowledgedCheckpoin
   ExpectNoViolation(206'100'148);
 }
 
+// These have shown a lost index leaf beside a removed disk, a slow chmod and an unreadable log.
+TEST_F(FaultCampaignTest, SeedsOfFormerFailuresKeepPromises) {
+  for (const uint64_t seed : {297'200'616, 307'200'422, 407'201'283}) ExpectNoViolation(seed);
+}
+
 TEST_F(FaultCampaignTest, FlushSucceedsOnFullDisks) {
   ExpectNoViolation(300'001'208);
   ExpectNoViolation(373'300'091, /*node_count=*/3);

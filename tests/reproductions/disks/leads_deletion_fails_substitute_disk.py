@@ -87,15 +87,11 @@ def delete_frames(environment):
             cluster.launch_nodes(SMALL_INDEX)
         time.sleep(10)
         print_step("after a restart:", cluster.describe_status())
-    is_paced = any(disk["node"] == f"node{SMALL_INDEX}"
-                   and (disk["used_bytes"] or 0) >= 0.99 * disk["capacity_bytes"]
-                   for disk in cluster.list_disks())
     print(*cluster.read_log(SMALL_INDEX).splitlines()[-6:], sep="\n")
     return (
         removal.poll() == 0 and not list_failed_disks(cluster),
         "a complete deletion and no failed disk",
-        f"exit status {removal.poll()} and {len(list_failed_disks(cluster))} failed disks"
-        + (" beside a full substitute" if is_paced else ""),
+        f"exit status {removal.poll()} and {len(list_failed_disks(cluster))} failed disks",
     )
 
 
