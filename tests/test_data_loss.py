@@ -105,6 +105,9 @@ def test_repeated_accept_loss_lists_the_paths_of_the_interrupted_run(create_clus
     with open(cluster.directory / "loss.txt", "w") as output:
         command = ["prlimit", f"--fsize={size_limit}", "--core=0", WUTONG, *arguments]
         assert subprocess.run(command, stdout=output, timeout=180).returncode != 0
+    assert (cluster.get_data_directory(0) / "accept-loss-paths").exists()  # A reboot keeps it.
+    other_output = run_wutong("accept-loss", cluster.mounts[1], "--delete-affected-files").stdout
+    assert "repeat it there" in other_output
     assert set(list_paths(run_wutong(*arguments).stdout, "affected")) >= expected_paths
     assert list_paths(run_wutong(*arguments).stdout, "affected") == []
 

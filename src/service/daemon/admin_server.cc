@@ -10,6 +10,7 @@
 #include <array>
 
 #include "base/buffer.h"
+#include "daemon/async_admin_client.h"
 #include "real_runtime/descriptor_watcher.h"
 #include "real_runtime/stream_output.h"
 
@@ -60,12 +61,16 @@ std::string FormatResponse(Result<monitor::Json> result) {
   return std::string(1, '\0').append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
 }
 
-// Counts the connection until its client has closed it, or this task is cancelled. The socket is
-// always readable after the request, so the event loop cannot report the close.
+// The socket is always readable after the request, so the event loop cannot report the close.
+Task<> WaitUntilClosed(int descriptor) {
+  for (pollfd events{.fd = descriptor}; poll(&events, 1, 0) <= 0;) co_await Sleep(500ms);
+}
+
+// Counts the connection until its client has closed it, or this task is cancelled.
 Task<> CountConnection(int descriptor, int& connection_count) {
   ++connection_count;
   const absl::Cleanup decrement_count = [&connection_count] { --connection_count; };
-  for (pollfd events{.fd = descriptor}; poll(&events, 1, 0) <= 0;) co_await Sleep(500ms);
+  co_await WaitUntilClosed(descriptor);
 }
 
 }  // namespace
@@ -122,7 +127,7 @@ Task<> AdminServer::ServeConnection(real_runtime::OwnedDescriptor connection, ui
           ReceiveRequest(watcher, connection.Get(), uid), kTransferTimeout)) {
     Result<monitor::Json> result;
     if (*request) {
-      result = co_await RunCommand(**std::move(request), uid, GetPeerGroups(connection.Get(), gid));
+      result = co_await RunCommand(**std::move(request), uid, gid, connection.Get(), counting_scope);
     } else {
       result = std::unexpected(request->error());
     }
@@ -132,8 +137,7 @@ Task<> AdminServer::ServeConnection(real_runtime::OwnedDescriptor connection, ui
   }
 }
 
-Task<Result<monitor::Json>> AdminServer::RunCommand(std::string request_text, uid_t uid,
-                                                    std::vector<gid_t> gids) {
+Task<Result<monitor::Json>> AdminServer::RunCommand(std::string request_text, uid_t uid, gid_t gid, int descriptor, TaskScope& counting_scope) {
   // Copying a deeply nested value would overflow the stack, so none is built.
   bool is_flat = true;
   const auto check_depth = [&is_flat](int depth, monitor::Json::parse_event_t, monitor::Json&) {
@@ -157,17 +161,22 @@ Task<Result<monitor::Json>> AdminServer::RunCommand(std::string request_text, ui
                         "permission denied: {:?} is only for root and the node's own user (uid {})",
                         name, geteuid());
   }
-  request["caller"] = {{"uid", uid}, {"gids", gids}};
+  request["caller"] = {{"uid", uid}, {"gids", GetPeerGroups(descriptor, gid)}};
   int& handler_count = handler_counts_[{uid, name}];
-  if (handler_count >= kMaxConnectionsPerUser) {
+  const bool may_stall = command->second.may_stall;
+  // One client's stalled calls leave room for those of others.
+  if (handler_count >= (may_stall ? 4 * kMaxStalledCallCount : kMaxConnectionsPerUser)) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "{} earlier {:?} requests of uid {} are still waiting; run 'wutong status'",
                         handler_count, name, uid);
   }
   ++handler_count;
-  Result<monitor::Json> result = co_await command->second.handler(std::move(request));
-  --handler_count;
-  co_return result;
+  const absl::Cleanup decrement_count = [&handler_count] { --handler_count; };
+  Task<Result<monitor::Json>> call = command->second.handler(std::move(request));
+  if (!may_stall) co_return co_await call;
+  counting_scope.Close();
+  co_return (co_await RunUntil(std::move(call), WaitUntilClosed(descriptor)))
+      .value_or(MakeError(ErrorCode::kUnavailable, "the client has closed its connection"));
 }
 
 }  // namespace wutong::daemon

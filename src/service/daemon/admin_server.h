@@ -15,6 +15,9 @@ struct AdminCommand {
   bool is_read_only = false;
   // The fields of `request` are strings, but the server sets "caller" to {"uid", "gids"}.
   std::function<Task<Result<monitor::Json>>(monitor::Json request)> handler;
+  // Many calls may wait for long. They count toward no limit of other commands, and each is
+  // cancelled when its client closes the connection. Not for a command that `is_read_only`.
+  bool may_stall = false;
 };
 
 using AdminCommands = std::map<std::string, AdminCommand>;
@@ -34,15 +37,16 @@ class AdminServer {
 
   Task<> AcceptConnections();
   Task<> ServeConnection(real_runtime::OwnedDescriptor connection, uid_t uid, gid_t gid);
-  Task<Result<monitor::Json>> RunCommand(std::string request_text, uid_t uid,
-                                         std::vector<gid_t> gids);
+  // `counting_scope` counts the connection toward the limit of `uid`.
+  Task<Result<monitor::Json>> RunCommand(std::string request_text, uid_t uid, gid_t gid,
+                                         int descriptor, TaskScope& counting_scope);
 
   real_runtime::RealEventLoop& loop_;
   host::Path socket_path_;
   real_runtime::OwnedDescriptor listener_;
   AdminCommands commands_;
   std::map<uid_t, int> connection_counts_;
-  // By user and command. A handler cannot be cancelled, so it can outlast its client.
+  // By user and command. Most handlers cannot be cancelled, so one can outlast its client.
   std::map<std::pair<uid_t, std::string>, int> handler_counts_;
   TaskScope scope_;
 };

@@ -1,5 +1,6 @@
 #include "daemon/admin_server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 #include <pthread.h>
 
@@ -8,7 +9,9 @@
 #include <thread>
 
 #include "cluster/map/map_change.h"
+#include "daemon/async_admin_client.h"
 #include "daemon/json_codec.h"
+#include "runtime/combinators.h"
 
 namespace wutong::daemon {
 namespace {
@@ -74,6 +77,44 @@ TEST_F(AdminServerTest, ClientKeepsWaitingAfterSignal) {
   const Result<monitor::Json> result =
       CallHandler(std::bind_front(SignalThread, pthread_self()), monitor::Json::object());
   EXPECT_TRUE(result) << result.error().message;
+}
+
+Task<Result<monitor::Json>> StallIfAsked(int& stalled_count, monitor::Json request) {
+  if (!request.contains("stalls")) co_return monitor::Json(true);
+  ++stalled_count;
+  const absl::Cleanup decrement_count = [&stalled_count] { --stalled_count; };
+  co_await Sleep(24h);
+  co_return monitor::Json(false);
+}
+
+Task<> WaitForCount(const int& count, int expected_count) {
+  while (count != expected_count) co_await Sleep(1ms);
+}
+
+Task<> StartStalledCall(AsyncAdminClient& client) {
+  monitor::Json arguments{{"stalls", "yes"}};
+  std::ignore = co_await client.CallCommand("read", std::move(arguments));
+  ADD_FAILURE() << "a stalled call has returned";
+}
+
+TEST_F(AdminServerTest, StalledCallsBlockNoOtherCallAndEndWithTheirClient) {
+  constexpr int kCallCount = 100;
+  int stalled_count = 0;
+  real_runtime::RealEventLoop loop;
+  const AdminCommands commands{
+      {"read",
+       {.handler = std::bind_front(StallIfAsked, std::ref(stalled_count)), .may_stall = true}},
+      {"status", {.handler = ReturnBytes}}};
+  const auto server = AdminServer::Start(loop, directory_, commands).value();
+  AsyncAdminClient client(directory_);
+  TaskScope stalled_calls(loop);
+  for (int index = 0; index < kCallCount; ++index) stalled_calls.Spawn(StartStalledCall(client));
+  ASSERT_TRUE(loop.RunTask(RunWithTimeout(WaitForCount(stalled_count, kCallCount), 1min)));
+  for (const char* command : {"read", "status"}) {
+    EXPECT_TRUE(loop.RunTask(client.CallCommand(command, monitor::Json::object()))) << command;
+  }
+  stalled_calls.Close();
+  EXPECT_TRUE(loop.RunTask(RunWithTimeout(WaitForCount(stalled_count, 0), 1min)));
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ Task<Result<monitor::Json>> ServeSynchronize(node::Node& node, monitor::Json /*r
 Task<Result<monitor::Json>> DescribeNetwork(const config::NodeConfig& config,
                                             monitor::Json /*request*/) {
   co_return monitor::Json{{"credentials_file", config.credentials_file.string()},
+                          {"data_directory", config.data_directory.string()},
                           {"namespace", host::GetNetworkNamespace("self")},
                           {"pid", getpid()}};
 }
@@ -107,7 +108,7 @@ AdminCommands MakeCheckCommands(node::Node& node, const config::NodeConfig& conf
       {"check_map", bind(ServeMap)},
       {"check_change_map", bind(ServeMapChange)},
       {"check_repair", bind(ServeRepairs)},
-      {"snapshot", bind(ServeSnapshotRequest)},
+      {"snapshot", {.handler = std::bind_front(ServeSnapshotRequest, std::ref(node)), .may_stall = true}},
       {"clear_interrupted", bind(std::bind_front(ListInterrupted, true))},
       {"release_lost_writes", bind(ReleaseLostWrites)},
       {"interrupted",

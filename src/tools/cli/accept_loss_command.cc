@@ -23,8 +23,7 @@ struct AcceptLossArguments {
 // file until a run has completed.
 class PathListing {
  public:
-  explicit PathListing(const host::Path& runtime_directory)
-      : path_(runtime_directory / "accept-loss-paths") {}
+  explicit PathListing(const host::Path& directory) : path_(directory / "accept-loss-paths") {}
 
   void PrintAffectedPaths(const std::set<std::string>& paths) {
     for (const std::string& path : paths) PrintLine(fmt::format("affected: {:?}", path));
@@ -44,8 +43,14 @@ class PathListing {
                       fsck::kMaxExtraInodeCount));
     }
   }
-  Result<> PrintInterruptedRun() {
-    if (!host::IsPathPresent(path_)) return {};
+  Result<> PrintEarlierRuns(const cluster::ClusterMap& map) {
+    if (!host::IsPathPresent(path_)) {
+      if (map.GetLastLossEpoch() == 0 && map.CountLosses() == 0) return {};
+      fmt::print(
+          "This list omits the paths of earlier losses. If a run on another machine was "
+          "interrupted, repeat it there to list them.\n");
+      return {};
+    }
     const std::string text = TRY(host::ReadWholeFile(path_, std::numeric_limits<size_t>::max()));
     fmt::print("An interrupted run has also listed:\n");
     for (const auto line : absl::StrSplit(text, '\n', absl::SkipEmpty()))
@@ -164,10 +169,12 @@ Result<> RunAcceptLoss(const AcceptLossArguments& arguments) {
       TRY(daemon::ConnectCheckSource(loop, runtime_directory));
   const fsck::LossReport loss = TRY(loop.RunTask(fsck::AssessLoss(*source, arguments.logs)));
   PrintLoss(loss);
-  PathListing listing(runtime_directory);
+  // A reboot deletes the runtime directory, but a node of release 0.3 names no other.
+  PathListing listing(TRY(arguments.node.Call("check_network"))
+                          .value("data_directory", runtime_directory.string()));
   listing.PrintAffectedPaths(loss.paths);
   listing.PrintUnverifiedPaths(loss.unverified);
-  TRY(listing.PrintInterruptedRun());
+  TRY(listing.PrintEarlierRuns(TRY(loop.RunTask(source->GetMap()))));
   std::fflush(stdout);
   if (arguments.is_dry_run) {
     PrintAbsentDisks(TRY(loop.RunTask(source->GetMap())), loss.groups);

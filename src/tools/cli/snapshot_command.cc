@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "daemon/async_admin_client.h"
 #include "daemon/json_codec.h"
 #include "daemon/mount_lookup.h"
 #include "fs/snapshots/exclusion.h"
@@ -20,9 +21,6 @@ namespace {
 
 using cluster::SnapshotPhase;
 using cluster::SnapshotRecord;
-
-// A request stalls while a group is unavailable.
-constexpr Duration kCallTimeout = 24h;
 
 struct SnapshotArguments {
   std::string mount_point;
@@ -38,21 +36,22 @@ struct SnapshotArguments {
   bool stays_in_foreground = false;
 };
 
+Task<Result<Buffer>> CallSnapshotService(std::shared_ptr<daemon::AsyncAdminClient> client,
+                                         Buffer request) {
+  const monitor::Json response =
+      CO_TRY(co_await client->CallCommand("snapshot", daemon::EncodeAsJson(request)));
+  if (!response.is_binary()) {
+    co_return MakeError(ErrorCode::kConflict, "the node runs another version of wutong");
+  }
+  // The encoding shows whether the node has exited before its end.
+  const std::vector<uint8_t>& bytes = response.get_binary();
+  co_return Buffer::CopyFrom({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
 Result<fs::SnapshotClient> ConnectClient(const SnapshotArguments& arguments) {
-  const host::Path runtime_directory = TRY(daemon::FindServingNode(arguments.mount_point));
-  return fs::SnapshotClient([runtime_directory](Buffer request) {
-    return RunBlocking(
-        [runtime_directory, message = daemon::EncodeAsJson(request)]() -> Result<Buffer> {
-          const monitor::Json response =
-              TRY(daemon::CallNode(runtime_directory, "snapshot", message, kCallTimeout));
-          if (!response.is_binary()) {
-            return MakeError(ErrorCode::kConflict, "the node runs another version of wutong");
-          }
-          // The encoding shows whether the node has exited before its end.
-          const std::vector<uint8_t>& bytes = response.get_binary();
-          return Buffer::CopyFrom({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
-        });
-  });
+  host::Path runtime_directory = TRY(daemon::FindServingNode(arguments.mount_point));
+  return fs::SnapshotClient(std::bind_front(
+      CallSnapshotService, std::make_shared<daemon::AsyncAdminClient>(std::move(runtime_directory))));
 }
 
 Result<SnapshotRecord> FindSnapshot(const fs::SnapshotList& list, const std::string& name) {

@@ -14,6 +14,8 @@ constexpr uint64_t kTimeoutSeconds = 3600;
 constexpr uint64_t kRootTimeoutSeconds = 1;
 // The node encodes each reply in one turn of its event loop.
 constexpr uint32_t kMaxReadSize = 256 * kKiB;
+// Page fills are background requests. With the kernel's default, 12 stalled ones block all others.
+constexpr uint16_t kMaxBackgroundCount = 448;
 
 template <typename T>
 std::string CopyBytes(const T& value) {
@@ -27,6 +29,8 @@ std::string NegotiateFeatures(const fuse_init_in& offer) {
                                  .minor = FUSE_KERNEL_MINOR_VERSION,
                                  .max_readahead = UINT32_MAX,  // Keeps that of MountSnapshots.
                                  .flags = offer.flags & kFlags,
+                                 .max_background = kMaxBackgroundCount,
+                                 .congestion_threshold = kMaxBackgroundCount / 2,
                                  .max_write = Buffer::kPageSize,
                                  .time_gran = 1,
                                  .max_pages = kMaxReadSize / Buffer::kPageSize});
