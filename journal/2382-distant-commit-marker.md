@@ -13,8 +13,10 @@
 
 The marker's offset is rounded, so a sparse file allocates one page for many markers. It is written only after the batch is durable, so it never makes a torn batch count as lost.
 
-**Cost.** At most 100 writes of 4 KiB a second for each disk, without a flush. Its effect on a publish was not measured.
+**A wrong guess.** A fixed pause of 10 ms between markers left the test on real processes failing in 4 of 4 runs: its `fsync` follows another batch, and its crash takes less. A burst of 16 markers now has no pause.
 
-**What remains.** The marker is absent after a crash within 10 ms, and after a power loss that empties the device's cache before any flush. No local record can close that without a wait: the disk equals one that was restored to just before the write.
+**Cost.** On average at most 100 writes of 4 KiB a second for each disk, without a flush. Its effect on a publish was not measured.
+
+**What remains.** The marker is absent after a crash before its write, which under load takes 10 ms, and after a power loss that empties the device's cache before any flush. No local record can close that without a wait: the disk equals one that was restored to just before the write.
 
 **Test.** `StampedBatchTest.ErasedLastBatchResetsWriteCounter`.

@@ -127,7 +127,8 @@ Task<> AdminServer::ServeConnection(real_runtime::OwnedDescriptor connection, ui
           ReceiveRequest(watcher, connection.Get(), uid), kTransferTimeout)) {
     Result<monitor::Json> result;
     if (*request) {
-      result = co_await RunCommand(**std::move(request), uid, gid, connection.Get(), counting_scope);
+      result =
+          co_await RunCommand(**std::move(request), uid, gid, connection.Get(), counting_scope);
     } else {
       result = std::unexpected(request->error());
     }
@@ -137,7 +138,8 @@ Task<> AdminServer::ServeConnection(real_runtime::OwnedDescriptor connection, ui
   }
 }
 
-Task<Result<monitor::Json>> AdminServer::RunCommand(std::string request_text, uid_t uid, gid_t gid, int descriptor, TaskScope& counting_scope) {
+Task<Result<monitor::Json>> AdminServer::RunCommand(std::string request_text, uid_t uid, gid_t gid,
+                                                    int descriptor, TaskScope& counting_scope) {
   // Copying a deeply nested value would overflow the stack, so none is built.
   bool is_flat = true;
   const auto check_depth = [&is_flat](int depth, monitor::Json::parse_event_t, monitor::Json&) {

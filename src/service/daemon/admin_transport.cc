@@ -43,8 +43,8 @@ Result<monitor::Json> ParseAdminResponse(const host::Path& runtime_directory,
   if (text.starts_with('\0')) return monitor::Json::binary({text.begin() + 1, text.end()});
   monitor::Json response = monitor::Json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (!response.is_object()) {
-    return MakeError(ErrorCode::kTimeout,
-                     "the node process of {:?} has exited{}", runtime_directory.string(),
+    return MakeError(ErrorCode::kTimeout, "the node process of {:?} has exited{}",
+                     runtime_directory.string(),
                      timeout ? fmt::format(", or did not answer within {} s", *timeout / 1s) : "");
   }
   if (response.contains("result")) return std::move(response["result"]);

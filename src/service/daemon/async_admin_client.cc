@@ -34,8 +34,8 @@ Task<Result<monitor::Json>> AsyncAdminClient::CallCommand(std::string command,
                                                           monitor::Json arguments) {
   const Semaphore::Permit permit = co_await call_slots_.Acquire();
   Semaphore::Permit recent_permit = co_await recent_call_slots_.Acquire();
-  const real_runtime::OwnedDescriptor connection = CO_TRY(
-      SendAdminRequest(runtime_directory_, command, std::move(arguments), /*timeout=*/{}));
+  const real_runtime::OwnedDescriptor connection =
+      CO_TRY(SendAdminRequest(runtime_directory_, command, std::move(arguments), /*timeout=*/{}));
   EventLoop& loop = co_await GetCurrentLoop();
   real_runtime::DescriptorWatcher watcher(dynamic_cast<real_runtime::RealEventLoop&>(loop),
                                           connection.Get());

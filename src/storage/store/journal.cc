@@ -12,7 +12,8 @@ constexpr size_t kMaxPrewriteSize = kMiB;
 // Bounds the memory held by the data writes of a batch that nobody waits for.
 constexpr size_t kMaxDelayedDataSize = kMiB;
 constexpr size_t kMaxLightBatchSize = 256 * kKiB;
-constexpr Duration kMinDistantMarkerInterval = 10ms;
+constexpr Duration kMeanDistantMarkerInterval = 10ms;
+constexpr int kMaxDistantMarkerBurstCount = 16;
 // A replay searches eight times as far.
 constexpr size_t kMaxDistantMarkerStride = 512 * kKiB;
 
@@ -146,8 +147,14 @@ Task<> Journal::WriteDistantMarkers() {
   // Rounding to it reuses each page, which a sparse file must allocate.
   const uint64_t stride =
       std::min(CountPages(GetCapacity() / 16) * kPageSize, kMaxDistantMarkerStride);
-  for (uint64_t marked_sequence = durable_sequence_;; co_await Sleep(kMinDistantMarkerInterval)) {
+  TimePoint due_time = TimePoint::min();
+  for (uint64_t marked_sequence = durable_sequence_;;) {
     while (marked_sequence == durable_sequence_) co_await batch_finished_.Wait();
+    const TimePoint now = loop_.GetTime();
+    due_time =
+        std::max(due_time, now - (kMaxDistantMarkerBurstCount * kMeanDistantMarkerInterval)) +
+        kMeanDistantMarkerInterval;
+    if (due_time > now) co_await Sleep(due_time - now);
     const uint64_t offset = (head_.offset / stride + 2) * stride;
     marked_sequence = durable_sequence_;
     // So full a ring is being checkpointed, and the superblock records the sequence number too.

@@ -18,7 +18,7 @@ namespace wutong::store {
 // marker: an empty batch, which the next one overwrites.
 //
 // Damage that erases the last batches leaves what a torn write does. So a copy of that marker
-// follows each acknowledgement within 10 ms, in a distant part of the ring's free space.
+// follows each batch, under load within 10 ms, in a distant part of the ring's free space.
 class Journal {
  public:
   // The ring holds the durable batches between `tail` and `head`.

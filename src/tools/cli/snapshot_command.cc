@@ -50,8 +50,9 @@ Task<Result<Buffer>> CallSnapshotService(std::shared_ptr<daemon::AsyncAdminClien
 
 Result<fs::SnapshotClient> ConnectClient(const SnapshotArguments& arguments) {
   host::Path runtime_directory = TRY(daemon::FindServingNode(arguments.mount_point));
-  return fs::SnapshotClient(std::bind_front(
-      CallSnapshotService, std::make_shared<daemon::AsyncAdminClient>(std::move(runtime_directory))));
+  return fs::SnapshotClient(
+      std::bind_front(CallSnapshotService,
+                      std::make_shared<daemon::AsyncAdminClient>(std::move(runtime_directory))));
 }
 
 Result<SnapshotRecord> FindSnapshot(const fs::SnapshotList& list, const std::string& name) {
