@@ -53,6 +53,29 @@ TEST(FullClusterTest, IncompleteAppendsDoNotDelayTheError) {
   }
 }
 
+Task<> ToggleDrain(node::Node& node, std::string name) {
+  for (bool is_draining = true;; is_draining = !is_draining) {
+    std::ignore = co_await cluster::RequestOperatorChange(
+        node.GetRpcEndpoint(), node.GetControllers(), cluster::DrainNode{name, is_draining});
+  }
+}
+
+TEST(FullClusterTest, UnrelatedMapChangesDoNotDelayTheError) {
+  constexpr size_t kDiskless = 3;
+  SmallFarm farm({.node_count = 4, .diskless_node_count = 1, .disk_size = kSmallDiskSize});
+  farm.FillFile(0, "/large");
+  farm.RunFor(10s);
+  // Each survey then lasts for several epochs.
+  farm.GetMachine(kDiskless).GetNetwork().SetExtraLatency(20ms);
+  TaskScope scope(farm.GetMachine(0));
+  scope.Spawn(ToggleDrain(*farm.GetNode(0), farm.GetMachine(kDiskless).GetName()));
+  const Duration start_time = farm.GetSimulator().GetTime();
+  const Epoch epoch = farm.GetLatestMap().epoch;
+  EXPECT_LT(farm.FillFile(1, "/frame", kMiB, 8 * kMiB), 8 * kMiB);
+  EXPECT_GT(farm.GetLatestMap().epoch, epoch);
+  EXPECT_LT(farm.GetSimulator().GetTime() - start_time, 10s);
+}
+
 TEST(FullClusterTest, BufferedDataIsStoredAfterALongFence) {
   constexpr size_t kWriter = 3;
   SmallFarm farm({.node_count = 4,

@@ -54,6 +54,19 @@ int64_t ComputeFreeBytes(const cluster::ClusterMap& map, const std::vector<DiskU
   return cluster::ComputeUsableBytes(std::move(domain_bytes), map.replica_count);
 }
 
+// Whether a survey that began in `epoch`, with `incarnations`, has missed a disk, or the frees of a
+// log, which a recovery takes over. Other changes of the map, such as moves, add no space.
+bool MayHaveUnsurveyedSpace(const cluster::ClusterMap& map, Epoch epoch,
+                            const std::vector<Incarnation>& incarnations) {
+  const auto is_live = [&map](Incarnation incarnation) { return map.IsLive(incarnation); };
+  const auto is_new = [epoch](const cluster::DiskRecord& disk) {
+    return disk.attach_epoch > epoch;
+  };
+  return !std::ranges::all_of(incarnations, is_live) ||
+         !std::ranges::all_of(map.incarnations | std::views::keys, is_live) ||
+         std::ranges::any_of(map.disks | std::views::values, is_new);
+}
+
 }  // namespace
 
 SpaceManager::SpaceManager(cluster::Membership& membership, block::BlockServer* local_server,
@@ -216,16 +229,16 @@ Task<Result<>> SpaceManager::WaitForUpdateSpace(BlockNumber number, UpdateKind k
 Task<Result<>> SpaceManager::RepeatWhileFreeing(
     std::function<Task<Estimate>()> attempt, std::function<bool(const Estimate&)> is_sufficient) {
   const cluster::ClusterMap& map = membership_.GetMap();
-  const auto is_fenced = [&map](const auto& entry) { return !map.IsLive(entry.first); };
   for (TimePoint deadline = TimePoint::max();;) {
     co_await groups_.WaitForGroups();
     const Epoch epoch = map.epoch;
+    const auto keys = map.incarnations | std::views::keys;
+    const std::vector<Incarnation> incarnations(keys.begin(), keys.end());
     const Estimate estimate = co_await attempt();
     reclaiming_deadline_ = measuring_deadline_ = GetTime() + kExactUsagePeriod;
     if (is_sufficient(estimate)) co_return {};
-    // A recovery takes over the frees of a log, and a new map may have a disk that was not asked.
-    const bool may_gain_space = estimate.frees.has_any || map.epoch != epoch ||
-                                std::ranges::any_of(map.incarnations, is_fenced);
+    const bool may_gain_space =
+        estimate.frees.has_any || MayHaveUnsurveyedSpace(map, epoch, incarnations);
     deadline = std::min(deadline, GetTime() + kMaxFreeWaitTime);
     if (!may_gain_space || GetTime() >= deadline) co_return MakePosixError(ENOSPC);
     co_await Sleep(kFreePollInterval);
