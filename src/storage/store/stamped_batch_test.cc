@@ -133,6 +133,8 @@ TEST_F(StampedBatchTest, DamageOfEverySectorResetsWriteCounter) {
 
 TEST_F(StampedBatchTest, TornWriteIsNeverTakenForDamage) {
   WriteLastBatch();
+  // No marker follows a torn write, so each case starts from the image without one.
+  ASSERT_EQ(GetOutcome(), "applied");
   Random random(1);
   std::map<std::string, int> outcome_counts;
   for (int count = 0; count < 200; ++count) {
