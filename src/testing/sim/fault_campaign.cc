@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "cluster/cluster_scale.h"
 #include "sim/fault_injector.h"
 #include "sim/history_checker.h"
 #include "sim/snapshot_workload.h"
@@ -52,6 +53,12 @@ FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
   }
   if (seed >= kFirstDegradedSeed && random.GenerateBool()) node.journal_bytes = 256 * kKiB;
   if (seed / 10'000'000 % 10 == 9) options.footprint_min_disk_count = 0;
+  if (seed >= kFirstLargeFarmSeed) {
+    if (random.GenerateBool(0.75)) options.footprint_min_disk_count = 0;
+    options.are_diskless_nodes_ephemeral = random.GenerateBool(0.8);
+    node.controller.ephemeral_retention = random.SelectValue<Duration>({5s, 10min});
+    if (random.GenerateBool(0.3)) node.block_server.request_bytes = 16 * kKiB;
+  }
   Log(LogLevel::kInfo,
       "node_count={} diskless_node_count={} replica_count={} backfill_delay_s={} "
       "lock_master_bytes={} log_bytes={} file_system_bytes={} uses_name_locks={} stripe_count={} "
@@ -62,6 +69,24 @@ FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
       node.file_system.uses_name_locks, node.file_system.stripe_count, node.connects_in_advance,
       options.disk_sizes);
   return options;
+}
+
+// The node count whose modes and delays the seed uses, or 0 for those of its own.
+size_t SelectClusterScale(uint64_t seed) {
+  if (seed < kFirstLargeFarmSeed) return 0;
+  const auto node_count = Random(seed).SelectValue<size_t>({40, 64, 128, 600});
+  Log(LogLevel::kInfo, "scaled_node_count={}", node_count);
+  return node_count;
+}
+
+std::map<std::string, int64_t> SumCounters(SimulatedFarm& farm, const FaultInjector& injector) {
+  std::map<std::string, int64_t> counters = injector.GetCounters();
+  for (size_t node = 0; node < farm.GetNodeCount(); ++node) {
+    for (const auto& [name, value] : farm.GetMachine(node).GetMetrics().GetValues()) {
+      if (name.ends_with("_total")) counters[name] += value;
+    }
+  }
+  return counters;
 }
 
 std::string DescribeStall(std::string text, SimulatedFarm& farm, const History& history) {
@@ -134,9 +159,11 @@ std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload
 }  // namespace
 
 SeedResult RunSeed(uint64_t seed, size_t node_count, bool takes_snapshots) {
+  const cluster::ScopedClusterScale scale(SelectClusterScale(seed));
   SimulatedFarm farm(SelectFarmOptions(seed, node_count));
   std::optional<SnapshotWorkload> snapshots;
-  RandomWorkload workload(farm);
+  RandomWorkload workload(farm, /*publishes_frames=*/seed >= kFirstLargeFarmSeed);
+  takes_snapshots |= seed >= kFirstLargeFarmSeed && seed % 4 == 0;
   if (takes_snapshots && farm.GetDiskSize() > kSmallDiskSize) {
     snapshots.emplace(farm, workload.GetFillerDirectory());
     workload.AddProcessTasks(std::bind_front(&SnapshotWorkload::StartTasks, &*snapshots));
@@ -164,7 +191,8 @@ SeedResult RunSeed(uint64_t seed, size_t node_count, bool takes_snapshots) {
   }
   return {std::move(violations),         workload.GetHistory().operations.size(),
           farm.GetSimulator().GetTime(), farm.GetSimulator().GetTraceHash(),
-          snapshots.has_value(),         demotion_count};
+          snapshots.has_value(),         demotion_count,
+          SumCounters(farm, injector)};
 }
 
 std::string DescribeFailure(uint64_t seed, const SeedResult& result, size_t node_count) {

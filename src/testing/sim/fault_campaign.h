@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,8 @@ struct SeedResult {
   uint64_t trace_hash = 0;  // Equal for equal executions.
   bool has_snapshots = false;
   size_t demotion_count = 0;
+  // The metrics of all nodes, summed, and the counters of the FaultInjector.
+  std::map<std::string, int64_t> counters;
 };
 
 // Runs a random workload under random faults on a cluster with a random configuration. Once the

@@ -75,6 +75,29 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
     faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 1, 3}),
                    &Self::LimitDiskBandwidth);
   }
+  const bool is_large_farm = simulator_.GetSeed() >= kFirstLargeFarmSeed;
+  if (!is_large_farm || random_.GenerateBool(0.25)) AddRareFaults();
+  if (simulator_.GetSeed() >= kFirstLinkFailureSeed) {
+    const auto task_cost = random_.SelectValue<Duration>({0us, 3us, 30us});
+    for (size_t node = 0; node < farm_.GetNodeCount(); ++node) {
+      farm_.GetMachine(node).SetTaskCost(task_cost * (random_.GenerateBool(0.1) ? 5 : 1));
+    }
+  }
+  if (is_large_farm) {
+    const size_t weight = 1 + (faults_.size() / 8);
+    for (const Fault fault : {&Self::TerminateEphemeralNodes, &Self::RunConcurrentCommands,
+                              &Self::FailSomeLinks, &Self::SlowDownNode}) {
+      faults_.insert(faults_.end(), weight * random_.SelectValue<size_t>({0, 1, 1, 3}), fault);
+    }
+  }
+  if (farm_.GetDiskSize() <= kSmallDiskSize) {
+    faults_.insert(faults_.end(), faults_.size(), &Self::FillDisks);
+  }
+}
+
+// Each range of seeds gives most of the weight to the faults that it has added.
+void FaultInjector::AddRareFaults() {
+  using Self = FaultInjector;
   if (simulator_.GetSeed() >= kFirstDegradedSeed) {
     faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 1, 3}), &Self::RemoveStoppedNode);
     // After a rollback of etcd, a merge needs two intact disks of each write set.
@@ -89,13 +112,6 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
   }
   if (simulator_.GetSeed() >= kFirstLinkFailureSeed) {
     faults_.insert(faults_.end(), faults_.size(), &Self::FailSomeLinks);
-    const auto task_cost = random_.SelectValue<Duration>({0us, 3us, 30us});
-    for (size_t node = 0; node < farm_.GetNodeCount(); ++node) {
-      farm_.GetMachine(node).SetTaskCost(task_cost * (random_.GenerateBool(0.1) ? 5 : 1));
-    }
-  }
-  if (farm_.GetDiskSize() <= kSmallDiskSize) {
-    faults_.insert(faults_.end(), faults_.size(), &Self::FillDisks);
   }
 }
 

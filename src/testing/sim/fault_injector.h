@@ -26,6 +26,9 @@ inline constexpr uint64_t kFirstSustainedFaultSeed = 300'000'000;
 inline constexpr uint64_t kFirstSlowNodeSeed = 400'000'000;
 // From this seed on, half of the faults break some links of a node, and tasks can take CPU time.
 inline constexpr uint64_t kFirstLinkFailureSeed = 500'000'000;
+// From this seed on, a few nodes use the modes of a large farm, ephemeral nodes are terminated, and
+// operators run commands concurrently.
+inline constexpr uint64_t kFirstLargeFarmSeed = 600'000'000;
 
 enum class SustainedFault : uint8_t { kBlockedLinks, kDiskBacklog, kOutageOfFullCluster };
 
@@ -45,8 +48,11 @@ class FaultInjector {
   // Those of the checks while faults last.
   const std::vector<std::string>& GetViolations() const { return violations_; }
   bool HasDamagedPages() const { return has_damaged_pages_; }
+  // How often the faults of a large farm have reached each of their cases.
+  const std::map<std::string, int64_t>& GetCounters() const { return counters_; }
 
  private:
+  void AddRareFaults();
   void InjectFault();
   // Runs the simulation, and ends the faults whose time has come.
   void RunFor(Duration duration);
@@ -101,6 +107,13 @@ class FaultInjector {
   void SustainBlockedLinks(size_t node);
   void SustainDiskBacklog(size_t node);
   void SustainOutageOfFullCluster(size_t node);
+  void TerminateEphemeralNodes(size_t node);
+  void TerminateEphemeralNode();
+  void RunConcurrentCommands(size_t first_node);
+  // Stops each node once its flag is true and no task shares it. Returns whether every group has
+  // stayed available until the commands have ended.
+  bool StopGrantedNodes(std::map<size_t, std::shared_ptr<bool>> grants,
+                        const std::function<bool()>& is_check_running);
   void RequestChange(cluster::OperatorChange change);
   size_t SelectDisk(size_t node);
   void RequestTemporaryChange(cluster::OperatorChange change, cluster::OperatorChange reversal);
@@ -122,6 +135,7 @@ class FaultInjector {
   std::vector<cluster::OperatorChange> reversals_;  // Of all operator changes so far.
   std::map<size_t, block::DiskSnapshot> old_disks_;
   std::vector<std::string> violations_;
+  std::map<std::string, int64_t> counters_;
 };
 
 }  // namespace wutong::sim

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <ranges>
 #include <set>
 
 #include "runtime/combinators.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kDirectoryNameCount = 2;
 constexpr size_t kMaxDirectoryDepth = 3;
 constexpr size_t kMaxOpenHandleCount = 2;
+constexpr std::string_view kFramePrefix = "frame";
 
 class RandomClientImpl final : public RandomClient {
  public:
@@ -67,7 +69,26 @@ class RandomClientImpl final : public RandomClient {
     }
     co_return directory;
   }
-  Task<Name> SelectFileName() { co_return MakeFileName(co_await SelectDirectory()); }
+  Task<Name> SelectFileName() {
+    if (profile_.publishes_frames && random_.GenerateBool(0.4)) {
+      if (std::optional<Name> frame = SelectRecentFrame()) co_return *std::move(frame);
+    }
+    co_return MakeFileName(co_await SelectDirectory());
+  }
+  // Its publish may be in progress. The result is sometimes its temporary name.
+  std::optional<Name> SelectRecentFrame() {
+    constexpr size_t kMaxOperationCount = 200;
+    for (const Operation& operation :
+         history_.operations | std::views::reverse | std::views::take(kMaxOperationCount)) {
+      const auto& [parent, name] = operation.name;
+      if (operation.type != OperationType::kCreate || !name.starts_with(kFramePrefix) ||
+          random_.GenerateBool(0.3)) {
+        continue;
+      }
+      return Name{parent, random_.GenerateBool(0.1) ? name : name.substr(0, name.find('.'))};
+    }
+    return std::nullopt;
+  }
   Task<Name> SelectDirectoryName() { co_return MakeDirectoryName(co_await SelectDirectory()); }
   Task<InodeReference> SelectFile() {
     co_return co_await client_.Lookup(co_await SelectFileName());
@@ -124,7 +145,26 @@ class RandomClientImpl final : public RandomClient {
     co_await CloseOrKeep(*handle, true);
   }
 
+  // With the lookups of the kernel, from which the node predicts the rename.
+  Task<> PublishFrame() {
+    const Name target{co_await SelectDirectory(),
+                      fmt::format("{}{}", kFramePrefix, history_.last_order)};
+    const Name temporary{target.parent, random_.GenerateBool(0.7)
+                                            ? target.name + ".part"
+                                            : fmt::format("{}.{:x}", target.name, random_())};
+    const auto handle = co_await OpenOrCreate(temporary, true);
+    if (!handle) co_return;
+    co_await WriteSequentially(*handle);
+    co_await client_.Close(*handle);
+    co_await client_.Lookup(temporary);
+    co_await client_.Lookup(target);
+    if (random_.GenerateBool(0.95)) {
+      co_await client_.Rename(temporary, target, fs::RenameMode::kReplace);
+    }
+  }
+
   Task<> PublishFile() {
+    if (profile_.publishes_frames && random_.GenerateBool(0.8)) co_return co_await PublishFrame();
     const Name target = co_await SelectFileName();
     const Name temporary{target.parent, fmt::format("t{}", history_.last_order)};
     const auto handle = co_await OpenOrCreate(temporary, true);

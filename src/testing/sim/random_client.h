@@ -20,6 +20,8 @@ struct NameProfile {
   double private_directory_probability = 0;
   std::vector<fs::InodeNumber> shared_directories;
   std::vector<fs::InodeNumber> private_directories;  // By node; other nodes use them rarely.
+  // Most publishes then create a new name, as a render does, and other calls often use the latest.
+  bool publishes_frames = false;
 };
 
 // One thread of an application. An action is a short sequence of calls with random operands.
@@ -29,6 +31,7 @@ class RandomClient {
   // Every workload includes the actions below this index: write, publish, read and use of an open
   // file.
   static constexpr size_t kMandatoryActionCount = 4;
+  static constexpr size_t kPublishActionIndex = 1;
 
   virtual ~RandomClient() = default;
 

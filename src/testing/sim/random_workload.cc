@@ -15,7 +15,7 @@ std::vector<size_t> SelectSlotSizes(Random& random) {
 
 }  // namespace
 
-RandomWorkload::RandomWorkload(SimulatedFarm& farm)
+RandomWorkload::RandomWorkload(SimulatedFarm& farm, bool publishes_frames)
     : farm_(farm),
       random_(farm.GetSimulator().GetRandom()()),
       processes_(farm.GetNodeCount()),
@@ -28,6 +28,11 @@ RandomWorkload::RandomWorkload(SimulatedFarm& farm)
     const size_t weight = random_.SelectValue<size_t>({0, 1, 1, 2, 5}) +
                           (action < RandomClient::kMandatoryActionCount ? 1 : 0);
     action_indexes_.insert(action_indexes_.end(), weight, action);
+  }
+  profile_.publishes_frames = publishes_frames;
+  if (publishes_frames) {
+    action_indexes_.insert(action_indexes_.end(), action_indexes_.size() / 3,
+                           RandomClient::kPublishActionIndex);
   }
   for (size_t node = 0; node < farm_.GetNodeCount(); ++node) CreateProcess(node);
   farm_.RunTask(0, CreateTopDirectories(processes_[0]->client));

@@ -10,8 +10,9 @@ namespace wutong::sim {
 // the numbers of names and the file sizes depend on the simulator's seed.
 class RandomWorkload {
  public:
-  // Creates the top directories and starts the clients. Every node must be running.
-  explicit RandomWorkload(SimulatedFarm& farm);
+  // Creates the top directories and starts the clients. Every node must be running. See NameProfile
+  // for `publishes_frames`.
+  explicit RandomWorkload(SimulatedFarm& farm, bool publishes_frames = false);
   RandomWorkload(const RandomWorkload&) = delete;
   // Kills every node.
   ~RandomWorkload();
