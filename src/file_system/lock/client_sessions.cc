@@ -7,6 +7,8 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 2s;
 // One failure may be due to a pause of this node, or to a connection reset.
 constexpr int kFailuresBeforeReport = 3;
+// At this size, the client's further calls wait. It limits their own size.
+constexpr size_t kMaxBacklogSize = kMiB;
 
 }  // namespace
 
@@ -24,6 +26,12 @@ ClientSessions::ClientSessions(cluster::Membership& membership, Handler& handler
 rpc::ResponseTask<StreamToClient::IncomingRequest> ClientSessions::HandleExchange(
     rpc::CallHeader header, StreamToClient::IncomingRequest request) {
   const auto* session = FindOrOpenSession(header.sender);
+  while (session != nullptr && (*session)->backlog_size >= kMaxBacklogSize &&
+         IsRuleEnabled("lock_backlog_is_bounded")) {
+    const std::shared_ptr<Session> full_session = *session;
+    co_await full_session->backlog_drained.Wait();
+    session = FindOrOpenSession(header.sender);
+  }
   if (session == nullptr) {
     co_return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
   }
@@ -68,13 +76,17 @@ void ClientSessions::CloseFencedSessions() {
     if (membership_.GetMap().IsLive(entry.first)) return false;
     entry.second->is_closed = true;
     entry.second->stream->Close();
+    entry.second->backlog_drained.NotifyAll();
     return true;
   });
 }
 
 void ClientSessions::ReceiveMessage(Session& session, ClientMessage&& message) {
   session.has_any_message = session.has_recent_message = true;
-  if (session.is_blocked) return session.backlog.push_back(std::move(message));
+  if (session.is_blocked) {
+    session.backlog_size += message.GetSizeBound();
+    return session.backlog.push_back(std::move(message));
+  }
   if (std::optional<Task<>> task = DispatchMessage(session.client, message)) {
     session.is_blocked = true;
     membership_.GetScope().Spawn(DrainBacklog(sessions_.at(session.client), *std::move(task)));
@@ -100,6 +112,8 @@ Task<> ClientSessions::DrainBacklog(std::shared_ptr<Session> session, Task<> blo
   while (!session->backlog.empty()) {
     for (ClientMessage& message : std::exchange(session->backlog, {})) {
       if (session->is_closed) co_return;
+      session->backlog_size -= message.GetSizeBound();
+      if (session->backlog_size < kMaxBacklogSize) session->backlog_drained.NotifyAll();
       if (std::optional<Task<>> task = DispatchMessage(session->client, message)) co_await *task;
     }
   }

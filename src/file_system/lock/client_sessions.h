@@ -51,6 +51,8 @@ class ClientSessions {
     NodeId node = 0;
     std::shared_ptr<StreamToClient> stream;
     std::vector<ClientMessage> backlog;  // Arrived while `is_blocked`.
+    size_t backlog_size = 0;  // In bytes, with the messages that DrainBacklog has yet to dispatch.
+    Condition backlog_drained;
     bool is_blocked = false;
     bool is_closed = false;
     bool is_monitored = false;

@@ -10,6 +10,7 @@
 #include "block/write_relay.h"
 #include "cluster/cluster_scale.h"
 #include "cluster/membership.h"
+#include "runtime/backoff.h"
 
 namespace wutong::lock {
 
@@ -132,6 +133,9 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   static constexpr Duration kMinRetryDelay = 2ms;
   static constexpr Duration kMaxRetryDelay = 250ms;
   static constexpr size_t kMaxBatchSize = kMiB;
+  // No call starts while those in progress have this many bytes, so a peer can slow this end down
+  // by delaying its responses.
+  static constexpr size_t kMaxCallSize = 4 * kMaxBatchSize;
   // The peer retains at most about this many bytes for lack of an acknowledgement. The grant of one
   // inode with inline data fits, and so needs no further call.
   static constexpr size_t kMaxRetainedSize = 10 * kKiB;
@@ -187,7 +191,9 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   Task<> RunCaller(std::shared_ptr<MessageStream> self) {
     co_await Sleep(0ns);
     while (!is_closed_ && call_time_ != TimePoint::max()) {
-      if (const TimePoint time = std::max(call_time_, retry_time_); GetTime() < time) {
+      const TimePoint time =
+          call_size_ >= kMaxCallSize ? TimePoint::max() : std::max(call_time_, retry_time_);
+      if (GetTime() < time) {
         co_await caller_wake_.WaitUntil(time);
         continue;
       }
@@ -203,10 +209,14 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
     if (piggyback_source_)
       std::ranges::move(piggyback_source_(), std::back_inserter(unacknowledged_));
     request.batch = TakeBatch();
+    size_t size = 0;
+    for (const Sent& message : request.batch.messages) size += message.GetSizeBound();
+    call_size_ += size;
     auto response = co_await membership_.Call(peer_, std::move(request));
+    if (std::exchange(call_size_, call_size_ - size) >= kMaxCallSize) caller_wake_.NotifyAll();
     if (is_closed_) co_return;
     if (response) {
-      retry_delay_ = kMinRetryDelay;
+      backoff_ = Backoff(kMinRetryDelay, kMaxRetryDelay);
       for (const Received& message : response->messages) {
         retained_size_ += message.GetSizeBound();
         if (membership_.GetMap().feature_level >= kDroppedAttachmentFeatureLevel) {
@@ -219,8 +229,7 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
       ++generation_;
       sent_count_ = acknowledged_count_;
       is_retry_due_ = true;
-      retry_time_ = GetTime() + retry_delay_;
-      retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+      retry_time_ = GetTime() + backoff_.TakeDelay(membership_.GetLoop());
       ScheduleCall(retry_time_);
     }
   }
@@ -280,7 +289,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   bool is_retry_due_ = false;  // The peer has to be sent `generation_`, even with no message.
   TimePoint call_time_ = TimePoint::max();
   TimePoint retry_time_ = TimePoint::min();
-  Duration retry_delay_ = kMinRetryDelay;
+  Backoff backoff_{kMinRetryDelay, kMaxRetryDelay};
+  size_t call_size_ = 0;  // Of the messages in the calls that are in progress.
   Condition caller_wake_;
 
   uint64_t peer_generation_ = 0;

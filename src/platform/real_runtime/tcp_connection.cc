@@ -18,6 +18,9 @@ constexpr size_t kReadAheadSize = 16 * kKiB;
 constexpr size_t kMaxBatchSize = 32 * kKiB;
 constexpr size_t kMaxIoVectorCount = 128;
 constexpr size_t kMaxWrittenSegmentCount = kMaxIoVectorCount / 2;
+// Large frames pass a window before they get here, so only a peer that has stopped reading for
+// long reaches this.
+constexpr size_t kMaxUnsentSize = 512 * kMiB;
 
 // These two return the number of bytes, or the negated errno.
 ssize_t SendSegments(const OwnedDescriptor& socket, const auto& segments, size_t skipped_size) {
@@ -58,6 +61,11 @@ TcpConnection::~TcpConnection() {
 
 void TcpConnection::Send(const Encoder& header, const Encoder& body) {
   if (send_error_number_ != 0) return;
+  if (unsent_size_ >= kMaxUnsentSize) {
+    send_error_number_ = ENOBUFS;
+    shutdown(socket_->Get(), SHUT_RDWR);  // Fails the pending write, and wakes Receive.
+    return;
+  }
   const FrameSize size = header.GetSize() + body.GetSize();
   GetOpenSegment().bytes.append(reinterpret_cast<const char*>(&size), sizeof(size));
   for (const Encoder* part : {&header, &body}) {
@@ -123,7 +131,7 @@ bool TcpConnection::RecordWrite(ssize_t result) {
   if (result == -EAGAIN) return false;
   DropSentBytes(result >= 0 ? result : unsent_size_);
   if (result < 0) {
-    send_error_number_ = static_cast<int>(-result);
+    if (send_error_number_ == 0) send_error_number_ = static_cast<int>(-result);
     shutdown(socket_->Get(), SHUT_RDWR);  // Wakes Receive, which reports the error.
   }
   return true;

@@ -134,6 +134,15 @@ TEST_F(TcpConnectionTest, ReceiveReportsSendFailure) {
   EXPECT_THAT(Receive().error().message, HasSubstr("send"));
 }
 
+TEST_F(TcpConnectionTest, FailsWhenOutputExceedsItsLimit) {
+  Encoder body;
+  body.Write(Buffer::CopyFrom(std::string(kMiB, 'x')));
+  for (int count = 0; count < 600; ++count) connection_->Send(Encoder(), body);
+  const auto result = loop_.RunTask(RunWithTimeout(connection_->Receive(100), 1min));
+  ASSERT_TRUE(result);
+  EXPECT_THAT(result->error().message, HasSubstr("No buffer space"));
+}
+
 class IdleConnectionTest : public TcpConnectionTest {
  protected:
   void SetUp() override {

@@ -57,7 +57,13 @@ void RemoteChannel::SendMessage(const CallPrefix& prefix, const Encoder& body) {
 }
 
 Task<> RemoteChannel::SendQueuedFrames() {
+  // The caller has timed out or was cancelled, and may have queued the same request again.
+  const auto is_abandoned = [this](const QueuedFrame& frame) {
+    const auto* request = std::get_if<RequestPrefix>(&frame.prefix);
+    return request != nullptr && calls_.find(request->call_id) == calls_.end();
+  };
   for (; !queue_.empty(); queue_.pop_front()) {
+    if (is_abandoned(queue_.front())) continue;
     if (queue_.front().body.GetSize() >= kLargeMessageSize) {
       while (HasOverdueFrame()) co_await acknowledged_.Wait();
       co_await window_.WaitUntilOpen();

@@ -122,6 +122,16 @@ TEST_F(RpcTest, LargeRequestsKeepOrderAndDoNotFillQueueOfLink) {
   EXPECT_TRUE(std::ranges::is_sorted(sequences));
 }
 
+TEST_F(RpcTest, QueuedRequestsOfCancelledCallsAreNotSent) {
+  client_machine.GetNetwork().SetBandwidth(20 * kMiB, 0);
+  TaskScope calls(client_machine);
+  for (int count = 0; count < 100; ++count) calls.Spawn(SendPayload(*client, address, 0, kMiB));
+  simulator.RunFor(100ms);
+  calls.Close();
+  EXPECT_TRUE(Call({.sequence = 1}, {.timeout = 1s}));
+  EXPECT_LT(sequences.size(), 20);
+}
+
 TEST_F(RpcTest, PausedPeerDoesNotBlockLargeRequestsToOthers) {
   sim_runtime::SimulatedMachine& paused = simulator.AddMachine();
   paused.Adopt(

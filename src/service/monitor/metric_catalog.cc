@@ -8,6 +8,7 @@ constexpr MetricDescription kCatalog[] = {
     {"background_rate_limit_bytes_per_second",
      "The limit on resync and scrub under foreground load."},
     {"block_below_floor_writes_rejected_total", "Writes refused for a version below the floor."},
+    {"block_busy_refusals_total", "Requests refused because their disk had too many in progress."},
     {"block_compacted_tombstone_runs_total", "Runs of tombstones that a full substitute joined."},
     {"block_corrupt_copies_total", "Copies of blocks that failed their checksum."},
     {"block_fenced_data_writes_rejected_total", "Writes of file data refused from fenced senders."},

@@ -9,6 +9,7 @@
 #include "block/messages.h"
 #include "block/read_window.h"
 #include "block/replica_selector.h"
+#include "block/request_admission.h"
 #include "block/retry_backoff.h"
 #include "runtime/bulk_work.h"
 #include "runtime/combinators.h"
@@ -72,6 +73,7 @@ struct HorizonHold : IntrusiveListHook {
 // The message of one attempt to one node.
 struct Delivery {
   NodeId node = 0;
+  cluster::DiskId first_disk{};
   std::vector<Block> blocks;
   boost::container::small_vector<GroupId, 4> groups;
   size_t byte_count = 0;
@@ -175,7 +177,7 @@ class BlockClientImpl final : public BlockClient {
         Condition completed;
         TaskScope scope(membership_.GetLoop());
         for (Delivery& delivery : deliveries) {
-          scope.Spawn(SendDelivery(delivery, epoch, options, pending_count, completed));
+          scope.Spawn(SendDelivery(delivery, blocks, epoch, options, pending_count, completed));
         }
         if (pending_count > 0) co_await completed.Wait();
       }
@@ -239,7 +241,9 @@ class BlockClientImpl final : public BlockClient {
       for (const cluster::Replica& replica : map.groups[group].write_set) {
         if (is_staging && replica.node != primary) continue;
         auto delivery = std::ranges::find(deliveries, replica.node, &Delivery::node);
-        if (delivery == deliveries.end()) delivery = deliveries.insert(delivery, {replica.node});
+        if (delivery == deliveries.end()) {
+          delivery = deliveries.insert(delivery, {replica.node, replica.disk});
+        }
         // A node with two replicas of the group writes to both.
         if (std::exchange(delivery->last_block, &block) == &block) continue;
         delivery->blocks.push_back(block);
@@ -256,18 +260,72 @@ class BlockClientImpl final : public BlockClient {
     return deliveries;
   }
 
-  Task<> SendDelivery(Delivery& delivery, Epoch epoch, WriteOptions options, size_t& pending_count,
-                      Condition& completed) {
+  // `blocks` are those of all deliveries.
+  Task<> SendDelivery(Delivery& delivery, const std::vector<Block>& blocks, Epoch epoch,
+                      WriteOptions options, size_t& pending_count, Condition& completed) {
+    const RequestClass request_class{delivery.first_disk, options.is_file_data};
+    const Incarnation receiver = GetIncarnationOfNode(delivery.node);
+    const bool has_window = HasWriteWindow(request_class);
+    if (!has_window) delivery.result = co_await CallWithBlocks(delivery, epoch, options);
+    if (has_window || IsRefused(delivery)) {
+      std::shared_ptr<WriteWindow> window = write_windows_[request_class].lock();
+      if (!window) write_windows_[request_class] = window = std::make_shared<WriteWindow>();
+      co_await SendInWindow(*window, delivery, receiver, blocks, epoch, options);
+    }
+    if (--pending_count == 0) completed.NotifyAll();
+  }
+
+  // Repeats a refused delivery alone, so that the other replicas get it only once. To `receiver`,
+  // that is the same as a delay in the network.
+  Task<> SendInWindow(WriteWindow& window, Delivery& delivery, Incarnation receiver,
+                      const std::vector<Block>& blocks, Epoch epoch, WriteOptions options) {
+    const WriteWindow::Permit permit = co_await window.Acquire();
+    const std::set<GroupId> groups(delivery.groups.begin(), delivery.groups.end());
+    for (RetryBackoff backoff(membership_);;) {
+      if (GetIncarnationOfNode(delivery.node) != receiver) {
+        delivery.result = MakeError(ErrorCode::kUnavailable, "incarnation {} has ended", receiver);
+        co_return;
+      }
+      delivery.blocks.clear();
+      std::ranges::copy_if(blocks, std::back_inserter(delivery.blocks),
+                           [&](const Block& block) { return groups.contains(GetGroupOf(block)); });
+      delivery.result = co_await CallWithBlocks(delivery, epoch, options);
+      window.RecordResponse(IsRefused(delivery));
+      if (!IsRefused(delivery)) co_return;
+      co_await backoff.WaitForRetry(membership_.GetMap().epoch);
+    }
+  }
+
+  // Takes the blocks of `delivery`.
+  Task<Result<WriteBlocksResponse>> CallWithBlocks(Delivery& delivery, Epoch epoch,
+                                                   WriteOptions options) {
     const rpc::CallOptions call_options{SelectChannel(delivery.byte_count)};
     if (options.durability == store::Durability::kVisible) {
       StageBlocksRequest request{std::move(delivery.blocks)};
-      delivery.result = co_await membership_.Call(delivery.node, std::move(request), call_options);
-    } else {
-      WriteBlocksRequest request{epoch, options.durability, options.is_file_data,
-                                 std::move(delivery.blocks)};
-      delivery.result = co_await membership_.Call(delivery.node, std::move(request), call_options);
+      return membership_.Call(delivery.node, std::move(request), call_options);
     }
-    if (--pending_count == 0) completed.NotifyAll();
+    WriteBlocksRequest request{epoch, options.durability, options.is_file_data,
+                               std::move(delivery.blocks)};
+    return membership_.Call(delivery.node, std::move(request), call_options);
+  }
+
+  static bool IsRefused(const Delivery& delivery) {
+    return !delivery.result && delivery.result.error().code == ErrorCode::kBusy;
+  }
+
+  // A window ends with its last write.
+  bool HasWriteWindow(RequestClass request_class) {
+    const auto window = write_windows_.find(request_class);
+    if (window == write_windows_.end()) return false;
+    if (!window->second.expired()) return true;
+    write_windows_.erase(window);
+    return false;
+  }
+
+  Incarnation GetIncarnationOfNode(NodeId node) const {
+    const auto& nodes = membership_.GetMap().nodes;
+    const auto record = nodes.find(node);
+    return record == nodes.end() ? 0 : record->second.incarnation;
   }
 
   template <typename Request>
@@ -359,6 +417,7 @@ class BlockClientImpl final : public BlockClient {
   int64_t& write_retry_count_;
   int64_t& read_retry_count_;
   std::map<NodeId, ReadWindow> read_windows_;
+  std::map<RequestClass, std::weak_ptr<WriteWindow>> write_windows_;
 };
 
 }  // namespace

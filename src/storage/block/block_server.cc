@@ -1,7 +1,9 @@
 #include "block/block_server.h"
 
+#include "block/block_regions.h"
 #include "block/disk_server.h"
 #include "block/recent_blocks.h"
+#include "block/request_admission.h"
 #include "block/sync_source.h"
 #include "runtime/bulk_work.h"
 
@@ -10,24 +12,29 @@ namespace {
 
 // The store's index holds smaller blocks, and caches them itself.
 constexpr size_t kMinCachedSize = 512;
+// A read of a whole block does not name its size, and most such blocks are small.
+constexpr size_t kMaxAssumedReadSize = 128 * kKiB;
 
 class BlockServerImpl final : public BlockServer {
  public:
   BlockServerImpl(cluster::Membership& membership, cluster::LocalDisks& disks,
                   BlockServerOptions options)
       : membership_(membership),
+        admission_(membership, options.request_bytes),
         disks_(membership, disks, options),
         recent_blocks_(options.metadata_cache_bytes) {
     membership.Serve<WriteBlocksRequest>(
         [this](rpc::CallHeader header, WriteBlocksRequest request) {
-          return HandleWrite(header.sender, std::move(request));
+          return HandleWrite(header.sender, std::move(request), header.sender_node);
         });
     membership.Serve<StageBlocksRequest>(
         [this](rpc::CallHeader header, StageBlocksRequest request) {
-          return HandleWrite(header.sender, MakeStagingWrite(std::move(request.blocks)));
+          return HandleWrite(header.sender, MakeStagingWrite(std::move(request.blocks)),
+                             header.sender_node);
         });
-    membership.Serve<ReadBlockRequest>([this](rpc::CallHeader, ReadBlockRequest request) {
-      return ReadReplica(request.slice, ServingRole::kComplete);
+    membership.Serve<ReadBlockRequest>([this](rpc::CallHeader header, ReadBlockRequest request) {
+      const size_t size = size_t{request.slice.chunk_count} * kChecksumChunkSize;
+      return HandleRead(header.sender_node, request.slice, std::min(size, kMaxAssumedReadSize));
     });
     membership.Serve<ReadOrRedirectRequest>(
         [this](rpc::CallHeader header, ReadOrRedirectRequest request) {
@@ -48,7 +55,8 @@ class BlockServerImpl final : public BlockServer {
   }
 
   Task<Result<>> Stage(Incarnation writer, std::vector<Block> blocks) override {
-    CO_TRY(co_await HandleWrite(writer, MakeStagingWrite(std::move(blocks))));
+    CO_TRY(
+        co_await HandleWrite(writer, MakeStagingWrite(std::move(blocks)), membership_.GetNodeId()));
     co_return {};
   }
 
@@ -180,7 +188,31 @@ class BlockServerImpl final : public BlockServer {
     co_return {};
   }
 
-  Task<Result<WriteBlocksResponse>> HandleWrite(Incarnation writer, WriteBlocksRequest request) {
+  // A write to several disks counts against that of its first block.
+  Result<RequestAdmission::Permit> AdmitWrite(NodeId sender, const WriteBlocksRequest& request) {
+    if (request.blocks.empty()) return {};
+    const cluster::DiskList disks = ListDestinations(request, request.blocks.front());
+    if (disks.empty()) return {};
+    size_t data_size = 0;
+    for (const Block& block : request.blocks) data_size += sizeof(block) + block.data.size();
+    return admission_.Admit(sender, {disks.front(), request.is_file_data}, data_size);
+  }
+
+  // Only file data is refused. Recoveries and checks read the other blocks, a few at a time.
+  Task<Result<Block>> HandleRead(NodeId reader, BlockSlice slice, size_t size) {
+    const cluster::DiskList disks =
+        ListLocalDisks(GetGroupId(slice.number), /*must_be_complete=*/true);
+    const uint64_t index = GetBlockIndex(slice.number);
+    RequestAdmission::Permit permit;
+    if (!disks.empty() && index >= kFirstFileDataIndex && index < kFirstCommitRecordIndex) {
+      permit = CO_TRY(admission_.Admit(reader, {disks.front(), /*is_file_data=*/true}, size));
+    }
+    co_return co_await ReadReplica(slice, ServingRole::kComplete);
+  }
+
+  Task<Result<WriteBlocksResponse>> HandleWrite(Incarnation writer, WriteBlocksRequest request,
+                                                NodeId sender) {
+    const RequestAdmission::Permit permit = CO_TRY(AdmitWrite(sender, request));
     for (const Block& block : request.blocks) {
       // File data is written once, so a later request may overtake it.
       if (request.is_file_data && ShouldOffload(block.data.size())) {
@@ -228,7 +260,8 @@ class BlockServerImpl final : public BlockServer {
         co_return BlockOrRedirect{.redirect = std::move(redirect)};
       }
     }
-    co_return BlockOrRedirect{CO_TRY(co_await ReadReplica(request.slice, ServingRole::kComplete))};
+    co_return BlockOrRedirect{CO_TRY(
+        co_await HandleRead(reader, request.slice, std::min<size_t>(request.size, kMaxBlockSize)))};
   }
 
   int64_t& GetMetric(const std::string& name) {
@@ -236,6 +269,7 @@ class BlockServerImpl final : public BlockServer {
   }
 
   cluster::Membership& membership_;
+  RequestAdmission admission_;
   DiskServers disks_;
   RecentBlocks recent_blocks_;  // Those that the lock master has read.
   std::function<std::optional<Block>(BlockNumber)> copy_source_;
