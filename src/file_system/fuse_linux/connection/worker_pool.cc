@@ -37,25 +37,62 @@ Task<> WorkerPool::RunWork(WorkKind kind, std::move_only_function<void()> work) 
   const auto job = std::make_shared<Job>();
   job->work = std::move(work);
   Queue& queue = queues_.at(std::to_underlying(kind));
+  bool needs_monitor = false;
   {
     const std::scoped_lock lock(mutex_);
     if (is_stopping_) co_return;
-    if (threads_.empty() && !shared_kinds_.empty()) StartSharingThreads();
+    if (workers_.empty() && !shared_kinds_.empty()) StartSharingThreads();
     queue.jobs.push_back(job);
-    if (queue.thread_count < std::min(queue.running_count + queue.jobs.size(),
-                                      kind == WorkKind::kSizes || kind == WorkKind::kBuffers
-                                          ? SIZE_MAX
-                                          : max_threads_per_kind_)) {
-      StartThread(queue);
+    if (queue.LacksThread() && !queue.is_monitored) {
+      needs_monitor = queue.is_monitored =
+          queue.thread_count < GetThreadLimit(queue) ? !StartThread(queue) : IsElastic(queue);
     }
   }
   queue.changed.notify_one();
+  if (needs_monitor) {
+    if (!monitors_) monitors_.emplace(co_await GetCurrentLoop());
+    monitors_->Spawn(MonitorQueue(queue));
+  }
   co_await job->completed.Wait();
 }
 
+bool WorkerPool::IsElastic(const Queue& queue) const {
+  return &queue == &queues_.at(std::to_underlying(WorkKind::kSizes)) ||
+         &queue == &queues_.at(std::to_underlying(WorkKind::kBuffers));
+}
+
+size_t WorkerPool::GetThreadLimit(const Queue& queue) const {
+  return IsElastic(queue) ? elastic_limits_.thread_count : max_threads_per_kind_;
+}
+
+Task<> WorkerPool::MonitorQueue(Queue& queue) {
+  std::optional<uint64_t> previous_ended_count;
+  for (bool has_logged = false;; co_await Sleep(elastic_limits_.stall_time)) {
+    const std::scoped_lock lock(mutex_);
+    const bool is_stalled =
+        std::exchange(previous_ended_count, queue.ended_count) == queue.ended_count;
+    const size_t limit = is_stalled && IsElastic(queue)
+                             ? std::max(GetThreadLimit(queue), queue.thread_count + 1)
+                             : GetThreadLimit(queue);
+    Result<> result;
+    while (result && !is_stopping_ && queue.LacksThread() && queue.thread_count < limit) {
+      result = StartThread(queue);
+    }
+    if (is_stopping_ || !queue.LacksThread()) {
+      queue.is_monitored = false;
+      co_return;
+    }
+    if (!result && !std::exchange(has_logged, true)) {
+      Log(LogLevel::kError, "{} calls on the mount wait for a thread: {}", queue.jobs.size(),
+          result.error().message);
+    }
+  }
+}
+
 bool WorkerPool::IsWorkerThread(pid_t thread_id) const {
-  return thread_id != 0 &&
-         std::ranges::count(thread_ids_, thread_id, [](const auto& id) { return id.load(); }) > 0;
+  return thread_id != 0 && std::ranges::any_of(workers_, [=](const Worker& worker) {
+           return worker.id == thread_id;
+         });
 }
 
 bool WorkerPool::MayWaitForRequest() {
@@ -80,7 +117,10 @@ bool WorkerPool::TryStop() {
 
 void WorkerPool::Stop() {
   TryStop();
-  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+  for (Worker& worker : workers_) {
+    if (worker.thread.joinable()) worker.thread.join();
+  }
+  monitors_.reset();
   CancelQueuedWork();
 }
 
@@ -97,10 +137,27 @@ void WorkerPool::CancelQueuedWork() {
   CollectCompletions();
 }
 
-void WorkerPool::StartThread(Queue& queue) {
+Result<> WorkerPool::StartThread(Queue& queue) {
+  if (queue.thread_count >= elastic_limits_.max_thread_count) {
+    return MakeError(ErrorCode::kUnavailable, "all {} threads are blocked", queue.thread_count);
+  }
+  JoinExitedThreads();
+  Worker& worker = workers_.emplace_back();
+  try {
+    worker.thread = std::thread(&WorkerPool::RunThread, this, std::ref(queue), std::ref(worker));
+  } catch (const std::system_error& error) {
+    workers_.pop_back();
+    return MakeError(ErrorCode::kUnavailable, "cannot start one: {}", error.what());
+  }
   ++queue.thread_count;
-  threads_.emplace_back(&WorkerPool::RunThread, this, std::ref(queue),
-                        std::ref(thread_ids_.emplace_back()));
+  return {};
+}
+
+void WorkerPool::JoinExitedThreads() {
+  workers_.remove_if([](Worker& worker) {
+    if (worker.has_exited) worker.thread.join();
+    return worker.has_exited;
+  });
 }
 
 // A thread inherits the descriptor table of the thread that starts it.
@@ -109,12 +166,12 @@ void WorkerPool::StartSharingThreads() {
     KeepOnlyDescriptors(device_fd_, completion_fd_.Get());
     for (const WorkKind kind : shared_kinds_) {
       Queue& queue = queues_.at(std::to_underlying(kind));
-      while (queue.thread_count < max_threads_per_kind_) StartThread(queue);
+      while (queue.thread_count < max_threads_per_kind_) CHECK(StartThread(queue));
     }
   }).join();
 }
 
-void WorkerPool::RunThread(Queue& queue, std::atomic<pid_t>& thread_id) {
+void WorkerPool::RunThread(Queue& queue, Worker& worker) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -124,14 +181,24 @@ void WorkerPool::RunThread(Queue& queue, std::atomic<pid_t>& thread_id) {
     KeepOnlyDescriptors(device_fd_, completion_fd_.Get());
   }
   CHECK(unshare(CLONE_FS) == 0);  // Lets the work change its working directory.
-  thread_id = gettid();
+  worker.id = gettid();
 
   std::unique_lock lock(mutex_);
+  const auto is_needed = [&] { return is_stopping_ || !queue.jobs.empty(); };
   while (true) {
-    queue.changed.wait(lock, [&] { return is_stopping_ || !queue.jobs.empty(); });
+    if (!IsElastic(queue)) {
+      queue.changed.wait(lock, is_needed);
+    } else if (!queue.changed.wait_for(lock, elastic_limits_.idle_timeout, is_needed)) {
+      --queue.thread_count;
+      worker.id = 0;
+      worker.has_exited = true;
+      return;
+    }
     if (is_stopping_) return;
-    std::shared_ptr<Job> job = std::move(queue.jobs.front());
-    queue.jobs.pop_front();
+    // If threads are lacking, the running work may be waiting for the newest.
+    const bool takes_newest = IsElastic(queue) && queue.LacksThread();
+    std::shared_ptr<Job> job = std::move(takes_newest ? queue.jobs.back() : queue.jobs.front());
+    takes_newest ? queue.jobs.pop_back() : queue.jobs.pop_front();
     ++queue.running_count;
     lock.unlock();
     std::move_only_function<void()> work = std::exchange(job->work, nullptr);
@@ -143,6 +210,7 @@ void WorkerPool::RunThread(Queue& queue, std::atomic<pid_t>& thread_id) {
     work = nullptr;
     lock.lock();
     --queue.running_count;
+    ++queue.ended_count;
   }
 }
 

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 #include <thread>
 #include <vector>
 
 #include "real_runtime/posix.h"
 #include "runtime/sync.h"
+#include "runtime/task_scope.h"
 
 namespace wutong::fuse {
 
@@ -18,7 +20,7 @@ class WorkerPool {
  public:
   // Work of one kind can wait for a request that needs work of a later kind, so each has its
   // threads. Work of kSizes can wait for further such work, and work of kBuffers for an unavailable
-  // file, so their threads have no limit.
+  // file, so their number of threads is elastic.
   enum class WorkKind : uint8_t {
     kBuffers,
     kDescriptors,
@@ -27,6 +29,15 @@ class WorkerPool {
     kSizes,
     kProcesses,
     kEvictions
+  };
+
+  // Of the threads of each elastic kind.
+  struct ElasticLimits {
+    size_t thread_count = 256;
+    // One more starts whenever work is queued and none has ended for this long.
+    Duration stall_time = 50ms;
+    size_t max_thread_count = 2048;  // Twice this is below systemd's default TasksMax.
+    Duration idle_timeout = 1min;
   };
 
   static constexpr char kThreadName[] = "fuse-notifier";
@@ -40,6 +51,9 @@ class WorkerPool {
   // Gives all threads one descriptor table, instead of one each. They then start together, with the
   // first work, which like all later work must be of `kinds`.
   void ShareDescriptorTable(std::vector<WorkKind> kinds) { shared_kinds_ = std::move(kinds); }
+
+  // Call it before any work.
+  void SetElasticLimits(ElasticLimits limits) { elastic_limits_ = limits; }
 
   // Returns the value of `function`, which must own what it uses, or `fallback` after TryStop.
   template <typename T, typename Function>
@@ -86,23 +100,39 @@ class WorkerPool {
     std::condition_variable changed;
     size_t thread_count = 0;
     size_t running_count = 0;
+    uint64_t ended_count = 0;
+    bool is_monitored = false;
+
+    bool LacksThread() const { return thread_count < running_count + jobs.size(); }
+  };
+  struct Worker {
+    std::thread thread;
+    std::atomic<pid_t> id;
+    bool has_exited = false;
   };
 
-  void StartThread(Queue& queue);
+  bool IsElastic(const Queue& queue) const;
+  size_t GetThreadLimit(const Queue& queue) const;
+  // These require `mutex_`. StartThread fails if the process may start no more threads.
+  Result<> StartThread(Queue& queue);
   void StartSharingThreads();
-  void RunThread(Queue& queue, std::atomic<pid_t>& thread_id);
+  void JoinExitedThreads();
+  // Starts the threads that RunWork could not start.
+  Task<> MonitorQueue(Queue& queue);
+  void RunThread(Queue& queue, Worker& worker);
 
   const int device_fd_;
   const size_t max_threads_per_kind_;
   std::vector<WorkKind> shared_kinds_;
   real_runtime::OwnedDescriptor completion_fd_;
-  std::vector<std::thread> threads_;
-  std::deque<std::atomic<pid_t>> thread_ids_;
+  ElasticLimits elastic_limits_;
+  std::list<Worker> workers_;
 
   std::mutex mutex_;
   bool is_stopping_ = false;
   std::array<Queue, kKindCount> queues_;
   std::vector<std::shared_ptr<Job>> completions_;
+  std::optional<TaskScope> monitors_;
 };
 
 }  // namespace wutong::fuse
