@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/retry_backoff.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -42,7 +43,7 @@ class BarrierRun {
   // The fence of the receiver fails a call that is in progress.
   Task<> CallUntilAnswered(Incarnation incarnation) {
     const ClusterMap& map = membership_.GetMap();
-    for (;; co_await Sleep(kRetryInterval)) {
+    for (RetryBackoff backoff(membership_, kRetryInterval);; co_await backoff.WaitForRetry()) {
       TaskScope timer(membership_.GetLoop());
       timer.Spawn(HoldPermit(co_await recent_calls_.Acquire()));
       if (!map.IsLive(incarnation)) co_return;

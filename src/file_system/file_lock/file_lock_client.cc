@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <set>
 
+#include "cluster/retry_backoff.h"
 #include "runtime/combinators.h"
 
 namespace wutong::file_lock {
@@ -229,10 +230,11 @@ Task<> FileLockClient::AwaitCloses(InodeLocks& locks, FileLock request, Incarnat
     co_return co_await AwaitLocalCloses(locks, request.range, request.owner);
   }
   const AwaitClosesRequest message{locks.inode, request.range.GetRemoteView()};
-  while (membership_.GetMap().IsLive(holder)) {
+  for (cluster::RetryBackoff backoff(membership_, kRetryInterval);
+       membership_.GetMap().IsLive(holder);) {
     if (co_await membership_.Call(membership_.GetMap().incarnations.at(holder).node, message))
       break;
-    co_await Sleep(kRetryInterval);
+    co_await backoff.WaitForRetry();
   }
 }
 

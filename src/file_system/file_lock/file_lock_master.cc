@@ -1,5 +1,6 @@
 #include "file_lock/file_lock_master.h"
 
+#include "cluster/retry_backoff.h"
 #include "runtime/combinators.h"
 
 namespace wutong::file_lock {
@@ -173,10 +174,10 @@ Task<> FileLockMaster::CollectReport(Incarnation client, const Terms& terms) {
   ReportRequest request;
   for (const auto& [group, term] : terms) request.groups.push_back(group);
   const cluster::ClusterMap& map = membership_.GetMap();
-  while (map.IsLive(client)) {
+  for (cluster::RetryBackoff backoff(membership_, kReportRetryInterval); map.IsLive(client);) {
     auto report = co_await membership_.Call(map.incarnations.at(client).node, request);
     if (!report) {
-      co_await Sleep(kReportRetryInterval);
+      co_await backoff.WaitForRetry();
       continue;
     }
     if (!map.IsLive(client)) break;

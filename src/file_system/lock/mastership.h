@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "block/block_server.h"
+#include "cluster/retry_backoff.h"
 #include "lock/client_sessions.h"
 #include "lock/shared_scans.h"
 
@@ -46,7 +47,7 @@ class Mastership {
   // kCorrupt, kInvalidArgument or kFenced, or the term ends. Returns under a valid lease.
   template <typename Call>
   std::invoke_result_t<Call> CallWithRetry(Call call) {
-    while (true) {
+    for (cluster::RetryBackoff backoff(membership, kRetryDelay);;) {
       auto result = co_await call();
       if (!membership.HasLease()) co_await membership.WaitForLease();
       if (result || has_ended) co_return result;
@@ -55,7 +56,7 @@ class Mastership {
           code == ErrorCode::kFenced) {
         co_return result;
       }
-      co_await Sleep(kRetryDelay);
+      co_await backoff.WaitForRetry();
     }
   }
 

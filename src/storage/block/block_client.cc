@@ -10,7 +10,7 @@
 #include "block/read_window.h"
 #include "block/replica_selector.h"
 #include "block/request_admission.h"
-#include "block/retry_backoff.h"
+#include "cluster/retry_backoff.h"
 #include "runtime/bulk_work.h"
 #include "runtime/combinators.h"
 
@@ -168,7 +168,7 @@ class BlockClientImpl final : public BlockClient {
     }
 
     std::optional<Epoch> first_success_epoch;
-    for (RetryBackoff backoff(membership_); !blocks.empty(); ++write_retry_count_) {
+    for (cluster::RetryBackoff backoff(membership_); !blocks.empty(); ++write_retry_count_) {
       const Epoch epoch = membership_.GetMap().epoch;
       std::vector<GroupId> pending_groups;
       Deliveries deliveries = PlanDeliveries(blocks, options, pending_groups);
@@ -281,7 +281,7 @@ class BlockClientImpl final : public BlockClient {
                       const std::vector<Block>& blocks, Epoch epoch, WriteOptions options) {
     const WriteWindow::Permit permit = co_await window.Acquire();
     const std::set<GroupId> groups(delivery.groups.begin(), delivery.groups.end());
-    for (RetryBackoff backoff(membership_);;) {
+    for (cluster::RetryBackoff backoff(membership_);;) {
       if (GetIncarnationOfNode(delivery.node) != receiver) {
         delivery.result = MakeError(ErrorCode::kUnavailable, "incarnation {} has ended", receiver);
         co_return;
@@ -292,7 +292,7 @@ class BlockClientImpl final : public BlockClient {
       delivery.result = co_await CallWithBlocks(delivery, epoch, options);
       window.RecordResponse(IsRefused(delivery));
       if (!IsRefused(delivery)) co_return;
-      co_await backoff.WaitForRetry(membership_.GetMap().epoch);
+      co_await backoff.WaitForRetry();
     }
   }
 
@@ -377,7 +377,7 @@ class BlockClientImpl final : public BlockClient {
   rpc::ResponseTask<Request> CallAnyReplica(GroupId group, Request request, rpc::Channel channel) {
     EventLoop& loop = membership_.GetLoop();
     const cluster::ClusterMap& map = membership_.GetMap();
-    RetryBackoff backoff(membership_);
+    cluster::RetryBackoff backoff(membership_);
     for (int round = 0;; ++round) {
       const Epoch epoch = map.epoch;
       const cluster::NodeList nodes = group < map.groups.size()

@@ -2,8 +2,8 @@
 
 #include "block/coalesced_operation.h"
 #include "block/group_sync.h"
-#include "block/retry_backoff.h"
 #include "block/scrubber.h"
+#include "cluster/retry_backoff.h"
 
 namespace wutong::block {
 namespace {
@@ -147,7 +147,7 @@ class ResyncService {
 
   // Runs until the map no longer asks for `session`.
   Task<> RunSession(Session& session) {
-    RetryBackoff backoff(server_.membership);
+    cluster::RetryBackoff backoff(server_.membership);
     // The map can change during the backoff, and before FollowMap cancels this task.
     for (size_t attempt_index = 0; FindRequiredSync(session.context.group) == session.context;
          ++attempt_index) {

@@ -1,6 +1,6 @@
 #include "block/staged_blocks.h"
 
-#include "block/retry_backoff.h"
+#include "cluster/retry_backoff.h"
 
 namespace wutong::block {
 
@@ -65,13 +65,13 @@ Task<Result<>> StagedBlocks::PersistBatch(std::span<const Entry> batch) {
   std::vector<Block> blocks;
   for (const Entry& entry : batch) blocks.push_back(CO_TRY(co_await ReadBlock(entry)));
   // The horizon can pass another node's versions at any time, and a peer can learn of it first.
-  for (RetryBackoff backoff(membership_);;) {
+  for (cluster::RetryBackoff backoff(membership_);;) {
     const Version horizon = membership_.GetHorizon();
     std::erase_if(blocks, [horizon](const Block& block) { return block.version < horizon; });
     const Result<Epoch> result = co_await client_->Write(blocks);
     if (result) co_return {};
     if (result.error().code != ErrorCode::kConflict) co_return std::unexpected(result.error());
-    co_await backoff.WaitForRetry(membership_.GetMap().epoch);
+    co_await backoff.WaitForRetry();
   }
 }
 

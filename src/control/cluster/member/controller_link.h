@@ -7,6 +7,7 @@
 
 #include "cluster/map/keyring.h"
 #include "rpc/rpc_endpoint.h"
+#include "runtime/backoff.h"
 #include "runtime/sync.h"
 
 namespace wutong::cluster {
@@ -83,12 +84,13 @@ class ControllerLink {
   Task<> CallUntilDecided(size_t index, rpc::CallHeader header, const Request& request,
                           std::optional<Result<typename Request::Response>>& decision,
                           Condition& progressed) {
-    while (!decision) {
+    EventLoop& loop = co_await GetCurrentLoop();
+    for (Backoff backoff(kRetryInterval); !decision;) {
       auto result = co_await CallOnce(index, header, request, kAttemptTimeout);
       if (IsDecision(result) && !decision) decision.emplace(std::move(result));
       if (!decision) AddRegisteredControllers();
       progressed.NotifyAll();
-      if (!decision) co_await Sleep(kRetryInterval);
+      if (!decision) co_await active_changed_.WaitUntil(loop.GetTime() + backoff.TakeDelay(loop));
     }
   }
 

@@ -1,6 +1,7 @@
 #include "cluster/member/footprint_tracker.h"
 
 #include "cluster/member/footprint_witness.h"
+#include "cluster/retry_backoff.h"
 
 namespace wutong::cluster {
 namespace {
@@ -138,11 +139,12 @@ DeclareFootprintRequest FootprintTracker::TakeRequest() {
 Task<> FootprintTracker::SendDeclarations() {
   int64_t& request_count =
       membership_->GetLoop().GetMetrics().GetValue("footprint_declarations_total");
-  while (true) {
+  for (std::optional<RetryBackoff> backoff;;) {
     while (!needs_refresh_ && IsDeclared(revision_)) co_await changed_.Wait();
     const uint64_t revision = revision_;
     ++request_count;
     const Result<uint64_t> term_id = co_await controller_.declare(TakeRequest());
+    if (term_id) backoff.reset();
     if (term_id == term_id_) {
       has_declared_witnesses_ = !witnesses_.empty();
       RecordDeclaredRevision(revision);
@@ -152,7 +154,8 @@ Task<> FootprintTracker::SendDeclarations() {
     if (term_id) {
       term_id_ = *term_id;
     } else {
-      co_await Sleep(kRetryDelay);
+      if (!backoff) backoff.emplace(*membership_, kRetryDelay);
+      co_await backoff->WaitForRetry();
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "cluster/retry_backoff.h"
 #include "fs/names/directory_times.h"
 #include "fs/permissions.h"
 #include "fs/stored_size.h"
@@ -86,6 +87,7 @@ Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
 
 Task<Result<LockedInode>> LockInodeForAttributes(Session& session, InodeNumber inode,
                                                  lock::LockRights extra_rights) {
+  cluster::RetryBackoff backoff(session.membership, /*first_delay=*/50ms);
   for (std::optional<QueriedTime> queried_time;;) {
     LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, extra_rights));
     locked.queried_time = queried_time;
@@ -96,6 +98,7 @@ Task<Result<LockedInode>> LockInodeForAttributes(Session& session, InodeNumber i
                                             locked.GetInode().name);
     }
     queried_time = CO_TRY(co_await QueryDirectoryTime(session, *locked.cached));
+    if (!queried_time) co_await backoff.WaitForRetry();
   }
 }
 

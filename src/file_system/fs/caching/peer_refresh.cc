@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/safety_rules.h"
+#include "cluster/retry_backoff.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/caching/possible_holders.h"
 #include "runtime/combinators.h"
@@ -85,7 +86,8 @@ Task<> AppendHolders(Session& session, RefreshInodeRequest request,
   }
   const std::optional<uint64_t> file_size =
       request.is_for_readers ? std::optional(std::min(request.size, kMaxFileSize)) : std::nullopt;
-  for (;; co_await Sleep(kRetryInterval)) {
+  for (cluster::RetryBackoff backoff(session.membership, kRetryInterval);;
+       co_await backoff.WaitForRetry()) {
     // A peer's open revokes X, so an empty list stays valid for as long as this node holds it.
     const std::optional<LockedInode> locked =
         request.is_for_readers ? TryLockInode(session, {request.inode, lock::kModeX})
@@ -124,8 +126,9 @@ Task<> RefreshPeer(Session& session, PeerRefresh refresh) {
            (refresh.request.is_for_readers &&
             HasReservedInode(session, refresh.node, refresh.request.inode));
   };
+  cluster::RetryBackoff backoff(session.membership, kRetryInterval);
   while (!co_await session.membership.Call(refresh.node, refresh.request) && needs_answer()) {
-    co_await Sleep(kRetryInterval);
+    co_await backoff.WaitForRetry();
   }
 }
 

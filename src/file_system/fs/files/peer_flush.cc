@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cluster/retry_backoff.h"
 #include "fs/caching/possible_holders.h"
 #include "fs/files/redundancy.h"
 #include "runtime/combinators.h"
@@ -53,10 +54,11 @@ void ServeFileFlushes(Session& session) {
 
 Task<Result<>> FlushOnPeers(Session& session, InodeNumber inode) {
   const cluster::ClusterMap& map = session.membership.GetMap();
-  while (!AreAllGroupsHealthy(map)) {
+  for (cluster::RetryBackoff backoff(session.membership, kRetryInterval);
+       !AreAllGroupsHealthy(map);) {
     const Result<> result = co_await TryFlushOnPeers(session, inode);
     if (result || result.error().code == ErrorCode::kPosix) co_return result;
-    co_await Sleep(kRetryInterval);
+    co_await backoff.WaitForRetry();
   }
   co_return {};
 }

@@ -1,5 +1,6 @@
 #include "fs/names/directory_times.h"
 
+#include "cluster/retry_backoff.h"
 #include "fs/change.h"
 #include "fs/names/exclusive_settling.h"
 #include "fs/names/idle_writers.h"
@@ -257,7 +258,6 @@ Task<Result<std::optional<QueriedTime>>> QueryDirectoryTime(Session& session,
   const auto response = co_await CallMaster(session, QueryTimeRequest{directory.number});
   if (!response) {
     if (response.error().code == ErrorCode::kCorrupt) co_return std::unexpected(response.error());
-    co_await Sleep(kQueryRetryInterval);
     co_return std::nullopt;
   }
   if (!response->is_settled) {
@@ -358,12 +358,13 @@ Task<> SettleForListing(Session& session, InodeNumber inode) {
 
 Task<bool> SettleIfIdle(Session& session, InodeNumber inode) {
   if (GetIdleTime(session, inode) < kMinIdleTime) co_return false;
+  cluster::RetryBackoff backoff(session.membership, kQueryRetryInterval);
   while ((session.locks.GetRights(inode) & lock::kWrite) == 0) {
     const auto response =
         co_await CallMaster(session, SettleTimeRequest{inode, SettleTrigger::kListing});
     if (response) co_return response->is_settled;
     if (response.error().code == ErrorCode::kCorrupt) break;  // The lock request reports that.
-    co_await Sleep(kQueryRetryInterval);
+    co_await backoff.WaitForRetry();
   }
   co_return true;
 }

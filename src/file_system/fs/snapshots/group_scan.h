@@ -1,6 +1,7 @@
 // Visits the blocks that have changed since a snapshot, on the nodes that store them.
 #pragma once
 
+#include "cluster/retry_backoff.h"
 #include "fs/session.h"
 #include "runtime/combinators.h"
 
@@ -20,7 +21,8 @@ rpc::ResponseTask<Request> CallPrimary(Session& session, Request request) {
   if (group >= map.groups.size()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "group {} does not exist", group);
   }
-  for (;; co_await Sleep(kRetryInterval)) {
+  for (cluster::RetryBackoff backoff(session.membership, kRetryInterval);;
+       co_await backoff.WaitForRetry()) {
     const std::optional<NodeId> primary = map.groups[group].GetPrimary();
     if (!primary) continue;
     auto response =

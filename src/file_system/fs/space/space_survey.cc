@@ -5,6 +5,7 @@
 #include "block/block_disk.h"
 #include "cluster/barrier.h"
 #include "cluster/edits/write_sets.h"
+#include "cluster/retry_backoff.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -87,7 +88,7 @@ SpaceSurveyor::SpaceSurveyor(cluster::Membership& membership, block::BlockServer
 
 Task<SpaceSurvey> SpaceSurveyor::RunSurvey(SurveyDepth depth) {
   ++membership_.GetLoop().GetMetrics().GetValue("fs_space_surveys_total");
-  for (;; co_await Sleep(kRetryDelay)) {
+  for (cluster::RetryBackoff backoff(membership_, kRetryDelay);; co_await backoff.WaitForRetry()) {
     const std::vector<NodeId> nodes = ListLiveNodes(membership_.GetMap());
     if (nodes.empty()) continue;
     Result<SpaceSurvey> survey = co_await membership_.Call(nodes.front(), SurveyRequest{depth});
