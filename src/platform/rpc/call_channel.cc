@@ -1,5 +1,7 @@
 #include "rpc/call_channel.h"
 
+#include "runtime/priority.h"
+
 namespace wutong::rpc {
 
 CallChannel::~CallChannel() { FailCalls({ErrorCode::kUnavailable, "disconnected by the caller"}); }
@@ -35,6 +37,7 @@ void LocalChannel::SendResponse(uint64_t call_id, const Result<Encoder>& respons
 }
 
 Task<> LocalChannel::DispatchCalls() {
+  co_await RaisePriority();  // The active controller gets the heartbeats of its own node here.
   for (uint64_t dispatched_id = 0;;) {
     if (dispatched_id == last_started_id_) {
       co_await call_started_.Wait();

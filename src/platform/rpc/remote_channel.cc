@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/priority.h"
+
 namespace wutong::rpc {
 
 void RemoteChannel::StartCall(PendingCall& call) {
@@ -32,7 +34,11 @@ Task<Result<>> RemoteChannel::ExchangeFrames(PeerLink link) {
   RecordReceivedFrame();
   if (session_) CO_TRY(session_->AuthorizeFrame(std::nullopt));
   for (const PendingCall& call : calls_) SendOrQueueFrame(CallPrefix(call.prefix), call.body);
-  while (true) CO_TRY(HandleFrame(CO_TRY(co_await connection_->Receive(kMaxFrameSize))));
+  while (true) {
+    // An accepted connection shows its channel with its first request.
+    if (channel_ == Channel::kControl || channel_ == Channel::kPathProbe) co_await RaisePriority();
+    CO_TRY(HandleFrame(CO_TRY(co_await connection_->Receive(kMaxFrameSize))));
+  }
 }
 
 void RemoteChannel::SendOrQueueFrame(const CallPrefix& prefix, const Encoder& body) {

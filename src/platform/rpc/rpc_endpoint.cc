@@ -15,6 +15,7 @@
 #include "rpc/remote_channel.h"
 #include "rpc/route_table.h"
 #include "runtime/combinators.h"
+#include "runtime/priority.h"
 
 namespace wutong::rpc {
 namespace {
@@ -215,6 +216,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint, private ChannelPool {
 
   Task<> RunOutgoingChannel(RemoteChannel& remote, Task<Result<PeerLink>> open_link) {
     const ChannelPath& path = remote.GetPath();
+    if (path.channel == Channel::kControl) co_await RaisePriority();
     ++loop_.GetMetrics().GetValue("rpc_connection_attempts_total");
     loop_.GetMetrics().GetValue("rpc_control_connection_attempts_total") +=
         path.channel == Channel::kControl;

@@ -1,6 +1,7 @@
 #include "runtime/event_loop.h"
 
 #include "base/log.h"
+#include "base/safety_rules.h"
 
 namespace wutong {
 namespace {
@@ -25,6 +26,7 @@ class EventLoop::HighPriorityView final : public EventLoop {
 };
 
 EventLoop& EventLoop::GetHighPriorityView() {
+  if (!IsRuleEnabled("liveness_is_not_queued")) return *owner_;
   std::unique_ptr<EventLoop>& view = owner_->high_priority_view_;
   if (!view) view = std::make_unique<HighPriorityView>(*owner_);
   return *view;

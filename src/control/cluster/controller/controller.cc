@@ -109,7 +109,8 @@ class CandidateController final : public Controller {
 std::unique_ptr<Controller> StartController(EventLoop& loop, rpc::RpcEndpoint& rpc,
                                             ConsensusStore& store, ControllerOptions options) {
   CHECK(options.replica_count == 2 || options.replica_count == 3);
-  return std::make_unique<CandidateController>(loop, rpc, store, options);
+  // All of its tasks have one priority, so that a round overtakes none of its handlers.
+  return std::make_unique<CandidateController>(loop.GetHighPriorityView(), rpc, store, options);
 }
 
 }  // namespace wutong::cluster

@@ -8,6 +8,7 @@
 #include "cluster/map/map_lineage.h"
 #include "cluster/member/local_disks.h"
 #include "runtime/combinators.h"
+#include "runtime/priority.h"
 
 namespace wutong::cluster {
 namespace {
@@ -39,6 +40,13 @@ Task<> WaitForNewPrimaries(rpc::RpcEndpoint& rpc, const ClusterMap& map, Epoch p
     const Address& address = map.nodes.at(*group.GetPrimary()).address;
     while (!co_await rpc.Call(address, {}, ReachabilityProbeRequest{})) co_await Sleep(1s);
   }
+}
+
+// A heartbeat overtakes the queue of the other tasks, which must still count toward its delay.
+Task<> RecordHeartbeatDelay(LatencyMonitor& monitor, TimePoint start_time) {
+  const EventLoop& loop = co_await GetCurrentLoop();
+  co_await Sleep(0ns);
+  monitor.RecordHeartbeatDelay(loop.GetTime() - start_time);
 }
 
 Result<> DecompressChanges(WatchMapResponse& changes) {
@@ -77,7 +85,7 @@ ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
       lease_deadline_(loop.GetTime()),
       search_time_(loop.GetTime() + kSearchDelay),
       search_interval_(kSearchInterval),
-      peer_monitor_(loop, rpc, map_, admission.node),
+      peer_monitor_(loop.GetHighPriorityView(), rpc, map_, admission.node),
       latency_monitor_(loop, rpc, map_, admission.node, *options_.disks),
       link_monitor_(loop, rpc, map_, admission.node),
       counter_witness_(loop, options_, map_),
@@ -232,6 +240,7 @@ Task<> ClusterMember::WaitUntilReadyForRequest(rpc::CallHeader header) {
 }
 
 Task<> ClusterMember::FollowMap() {
+  co_await RaisePriority();
   while (!fenced_.IsSet()) {
     auto changes = co_await RunUntil(
         link_->CallOnce(link_->GetActiveIndex(), {}, WatchMapRequest{map_.epoch}, kWatchTimeout),
@@ -352,6 +361,7 @@ void ClusterMember::ObserveTick(uint64_t tick) {
 }
 
 Task<> ClusterMember::SendHeartbeats() {
+  co_await RaisePriority();
   while (!fenced_.IsSet()) {
     ProbeStalledPeers();
     AvoidLeadershipIfFaulty();
@@ -407,6 +417,7 @@ Task<> ClusterMember::SendHeartbeats() {
 
 Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest request,
                                     rpc::Channel channel) {
+  co_await RaisePriority();
   const Duration paused_time = GetPausedTime();
   const TimePoint send_time = loop_.GetTime();
   const bool has_slow_calls = request.latencies.has_slow_calls;
@@ -424,7 +435,7 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
   // A controller that gets too little CPU holds its own heartbeats for longer than a round.
   const Duration hold_time =
       options_.is_controller ? std::min(response->hold_time, kRoundInterval) : response->hold_time;
-  latency_monitor_.RecordHeartbeatDelay(loop_.GetTime() - send_time - hold_time);
+  internal_scope_.Spawn(RecordHeartbeatDelay(latency_monitor_, send_time + hold_time));
   if (response->requests_measurement) {
     latency_monitor_.RequestMeasurement(has_slow_calls);
   }
