@@ -13,9 +13,9 @@ constexpr Duration kRepairTimeout = 2min;
 // Up to this share of the usable space, the copies must fit.
 constexpr double kMaxRepairableShare = 0.95;
 
-FarmOptions SelectFarmOptions(uint64_t seed) {
+FarmOptions SelectFarmOptions(uint64_t seed, uint64_t timing_seed) {
   Random random(~seed);
-  FarmOptions options{.seed = seed, .node_count = 5 + random.GenerateIndex(3)};
+  FarmOptions options{.seed = timing_seed, .node_count = 5 + random.GenerateIndex(3)};
   for (size_t node = 0; node < options.node_count; ++node) {
     std::vector<uint64_t>& sizes = options.disk_sizes[node];
     sizes.resize(random.SelectValue({1, 1, 2}));
@@ -29,7 +29,10 @@ FarmOptions SelectFarmOptions(uint64_t seed) {
 
 class StorageRun {
  public:
-  explicit StorageRun(uint64_t seed) : farm_(SelectFarmOptions(seed)), random_(seed) {}
+  explicit StorageRun(uint64_t seed) : StorageRun(seed, seed) {}
+  // `seed` selects the disks, the files and the faults, and `timing_seed` all else.
+  StorageRun(uint64_t seed, uint64_t timing_seed)
+      : farm_(SelectFarmOptions(seed, timing_seed)), random_(seed) {}
 
   // Returns whether the disks lacked space for a repair.
   bool Run() {
@@ -144,7 +147,13 @@ TEST(StorageCampaignTest, RedundancyReturnsWheneverDisksHaveRoom) {
 // An expected failure: at 93% of the capacity, two groups fit on no disk.
 TEST(StorageCampaignTest, RepairFitsOnUnequalDisksBelowTheLimit) {
   SetLogLevel(LogLevel::kOff);
-  EXPECT_NONFATAL_FAILURE(StorageRun(42).Run(), "kMaxRepairableShare");
+  // About 60% of the timings show it.
+  const auto run_until_shortage = [] {
+    for (uint64_t timing_seed = 42; timing_seed < 62; ++timing_seed) {
+      if (StorageRun(42, timing_seed).Run()) return;
+    }
+  };
+  EXPECT_NONFATAL_FAILURE(run_until_shortage(), "kMaxRepairableShare");
   SetLogLevel(LogLevel::kWarning);
 }
 
