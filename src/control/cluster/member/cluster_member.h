@@ -37,7 +37,11 @@ class ClusterMember final : public Membership {
   uint64_t GetTick() const override { return tick_; }
   VersionClock& GetVersionClock() override { return version_clock_; }
   Version GetHorizon() const override { return horizon_; }
-  FootprintTracker& GetFootprint() override { return footprint_; }
+  FootprintTracker& GetFootprint() override {
+    // A change before the tracker's start leaves this node without a footprint for up to 20 s.
+    if (footprint_.ShouldStart(map_)) UpdateFootprintTracker();
+    return footprint_;
+  }
 
   const ClusterMap& GetMap() const override { return map_; }
   void AddMapObserver(std::function<void(const std::vector<GroupId>&)> observer) override {
