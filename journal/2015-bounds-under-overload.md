@@ -1,6 +1,16 @@
 # Bounds under overload, and a campaign that reaches a large farm's modes
 
-**Status.** A design. Only the simulation's CPU cost per task, the campaign's link failures and the service's unit are built. The list of unbounded resources is from reading the code, and none of them has been driven to exhaustion. The limits below are starting values, not measured ones.
+**Status.** Built in a simpler form; the rest of this entry is the original design. The limits are starting values, and were driven to exhaustion only in the simulation and in unit tests.
+
+| Step | What is built | What is not |
+| --- | --- | --- |
+| O1 | The CPU cost per task | `BoundedGauge`. Each limit has its own test instead. |
+| O2 | [The high-priority queue](2342-liveness-before-other-tasks.md) | The limit on heartbeats in flight |
+| O3 | [Refusals of block requests, and limits on lock backlogs and connection output](2341-bounds-as-built.md) | A fixed limit at each sender; the timeout in `RequestPrefix`; a limit on requests that wait for an epoch or a report |
+| O4 | [Elastic threads](2341-bounds-as-built.md#threads), and the service's unit | The health warning |
+| O5 | [One jittered backoff](2341-bounds-as-built.md#retries) for calls that nodes repeat | A wake-up by only the relevant epochs; the delay in `kBusy` |
+| O6 | [Link failures, large modes, terminations and concurrent commands](2340-large-farm-campaign.md), with a coverage test | Seeds of 40 real nodes in that range |
+
 [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
 
 ## Problem
