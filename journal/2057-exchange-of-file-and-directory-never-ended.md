@@ -7,7 +7,7 @@
 **Cause.** In a shared directory, a call releases its file, locks the buckets, and locks the file again with a timeout. The peer takes the file meanwhile, and waits for the directory that the call has pinned.
 After the timeout they swap roles, with twice the timeout, for ever.
 
-**Fix.** After its first timeout, a call keeps to the lock order and does not release the file.
+**Fix.** After its first timeout, a call keeps to the lock order and does not release the file. That was wrong too; [entry 2061](2061-one-timeout-fed-all-others.md) replaced it.
 
 **Test.** `HotNameTest.ExchangesOfFileAndDirectoryEnd`, which does not end without the fix. On real nodes, 63 runs with the fix had no such stall, but those beside them without it had only one.
 

@@ -154,6 +154,45 @@ TEST(HotNameTest, ExchangesOfFileAndDirectoryEnd) {
   EXPECT_LT(farm.GetSimulator().GetTime() - start_time, 30s);
 }
 
+// The source's directory is inline, so each call pins it in X.
+TEST(HotNameTest, ExchangesWithInlineDirectoryEnd) {
+  HotNameFarm farm(/*seed=*/1);
+  farm.Call(kFaultyNode, &PathClient::MakeDirectory, "/job/directory");
+  farm.Call(kFaultyNode, &PathClient::WriteFile, "/job/directory/file", "");
+  const HotNameFarm::Program program = [](PathClient client, size_t) -> Task<Result<>> {
+    for (int count = 0; count < kOperationCount; ++count) {
+      CO_TRY(co_await client.Rename("/job/file", "/job/directory/file", fs::RenameMode::kExchange));
+    }
+    co_return {};
+  };
+  const Duration start_time = farm.GetSimulator().GetTime();
+  farm.StartProgram(program);
+  farm.WaitForProgram(/*is_fault_free=*/true);
+  EXPECT_LT(farm.GetSimulator().GetTime() - start_time, 30s);
+}
+
+// A call that kept the file pinned after its timeout would cause one for each call ahead of it.
+TEST(HotNameTest, RenamesResumeWhenSlowReaderAnswers) {
+  constexpr Duration kDelay = 600ms;
+  HotNameFarm farm(/*seed=*/1);
+  farm.Call(kFaultyNode, &PathClient::ReadFile, "/job/file");
+  const Duration start_time = farm.GetSimulator().GetTime();
+  Duration end_time{};
+  const HotNameFarm::Program program = [&](PathClient client, size_t index) -> Task<Result<>> {
+    if (index == kFaultyNode) co_return {};
+    CO_TRY(co_await ReplaceFile(client, index));
+    end_time = farm.GetSimulator().GetTime();
+    co_return {};
+  };
+  farm.StartProgram(program);
+  farm.GetMachine(kFaultyNode).Pause();
+  farm.RunFor(kDelay);
+  farm.GetMachine(kFaultyNode).Resume();
+  farm.WaitForProgram(/*is_fault_free=*/true);
+  EXPECT_GT(end_time - start_time, kDelay);
+  EXPECT_LT(end_time - start_time, kDelay + 500ms);
+}
+
 TEST(HotNameTest, UnlinkOutlastsLongQueueOfFile) {
   HotNameFarm farm(/*seed=*/1, /*round_trip=*/40ms);
   bool is_unlinked = false;

@@ -15,8 +15,9 @@ namespace {
 constexpr size_t kMaxBucketEntryCount = 1024;
 // Earlier releases pin a file while they wait for its bucket, so each would cause a timeout.
 constexpr uint32_t kFilesAfterBucketsFeatureLevel = 4;
-// Of the wait for a file while its bucket is pinned.
-constexpr Duration kFileLockTimeout = 250ms;
+// Of the first wait for a file while its bucket is pinned. It doubles with each attempt, so that
+// one outlasts the queue of a busy file.
+constexpr Duration kFirstFileLockTimeout = 250ms;
 constexpr Duration kLongBucketWaitTime = 50ms;
 constexpr Duration kRevocationPollInterval = 10ms;
 
@@ -130,10 +131,12 @@ Task<Result<LockedInode>> NameLocks::LockAwaitedInode(lock::LockRequest request)
 
 Task<Result<>> NameLocks::LockAll() {
   InodeMap<lock::LockRights> children;
-  for (bool has_timed_out = false;;) {
+  bool locks_files_last = false;
+  for (Duration file_timeout = kFirstFileLockTimeout;;) {
     Unlock();
+    if (extra_inode_ != 0 && !locks_files_last) children[extra_inode_] |= lock::kModeX;
     CO_TRY(co_await LockInodes(children));
-    const bool locks_files_last = !has_timed_out && ShouldLockFilesLast();
+    locks_files_last = locks_files_last || ShouldLockFilesLast();
     if (locks_files_last) UnlockFiles();
     CO_TRY(co_await LockBuckets());
     if (const lock::LockPin& pin = slots_.front().bucket_pin;
@@ -143,16 +146,15 @@ Task<Result<>> NameLocks::LockAll() {
       continue;
     }
 
-    // After a timeout, the call keeps to the lock order, in which files precede buckets.
-    if (locks_files_last) has_timed_out = !CO_TRY(co_await LockFiles(kFileLockTimeout));
-
     children.clear();
+    const bool has_timed_out = locks_files_last && !CO_TRY(co_await LockFiles(file_timeout));
     for (size_t i = 0; i < slots_.size(); ++i) {
       const Inode& parent = GetLocked(slots_[i].request.parent).GetInode();
       if (parent.status.link_count == 0) co_return MakePosixError(ENOENT);
       const StoredEntry* entry = GetEntry(i);
       if (entry == nullptr || !slots_[i].request.locks_child) continue;
-      const lock::LockRights rights = children[entry->inode] = GetChildRights(*entry);
+      const lock::LockRights rights = GetChildRights(*entry);
+      if (!locks_files_last || S_ISDIR(entry->type)) children[entry->inode] = rights;
       if (!inodes_.contains(entry->inode)) {
         std::optional<LockedInode> child = TryLockInode(session_, {entry->inode, rights});
         if (!child) continue;
@@ -165,7 +167,13 @@ Task<Result<>> NameLocks::LockAll() {
       }
       if (child.HasRights(rights)) slots_[i].locked_child = entry->inode;
     }
-    if (!HasRequiredLocks()) continue;
+    if (has_timed_out) {
+      // A file that stayed pinned into the next attempt would time out each call ahead of this one.
+      Unlock();
+      CO_TRY(co_await LockInodeBlock(session_, awaited_inode_.value()));
+      file_timeout *= 2;
+    }
+    if (has_timed_out || !HasRequiredLocks()) continue;
     if (HasBucketConflict()) co_return MakePosixError(ENOSPC);
     co_return CheckSpaceForPreImages();
   }
@@ -235,7 +243,6 @@ std::optional<BlockNumber> NameLocks::FindBlockWithoutSpace() const {
 }
 
 Task<Result<>> NameLocks::LockInodes(InodeMap<lock::LockRights> exclusive_rights) {
-  if (extra_inode_ != 0) exclusive_rights[extra_inode_] |= lock::kModeX;
   for (const Slot& slot : slots_) {
     exclusive_rights.try_emplace(slot.request.parent, 0);
     if (session_.options.uses_name_locks && slots_.size() == 1 && slot.request.may_insert &&
