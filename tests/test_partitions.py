@@ -181,6 +181,13 @@ def test_broken_links_are_relayed_until_they_work(namespace_cluster, fault):
     assert load.check_results(), load.failure_summary
 
 
+def test_check_is_relayed_around_broken_link(namespace_cluster):
+    cluster = namespace_cluster
+    publish_files(cluster.mounts[4], "frame")
+    cluster.partition_nodes([3], [4])
+    cluster.check_file_system(3)
+
+
 def test_controller_that_connects_two_others_may_not_stop(namespace_cluster):
     cluster = namespace_cluster
 

@@ -1,5 +1,6 @@
 #include "daemon/remote_check_source.h"
 
+#include "cluster/member/relay_selector.h"
 #include "daemon/admin_client.h"
 #include "daemon/daemon.h"
 #include "daemon/json_codec.h"
@@ -22,13 +23,13 @@ class RemoteCheckSource final : public fsck::CheckSource {
 
   Task<Result<fsck::ClusterState>> Synchronize() override {
     auto state = co_await Call<fsck::ClusterState>("check_synchronize", monitor::Json::object());
-    if (state) keys_.RecordCommittedKeyring(state->map.keyring);
+    if (state) RecordMap(state->map);
     co_return state;
   }
   rpc::RpcEndpoint& GetRpcEndpoint() override { return client_.GetEndpoint(); }
   Task<Result<cluster::ClusterMap>> GetMap() override {
     auto map = co_await Call<cluster::ClusterMap>("check_map", monitor::Json::object());
-    if (map) keys_.RecordCommittedKeyring(map->keyring);
+    if (map) RecordMap(*map);
     co_return map;
   }
   Task<Result<>> ChangeMap(cluster::OperatorChange change) override {
@@ -41,6 +42,11 @@ class RemoteCheckSource final : public fsck::CheckSource {
   }
 
  private:
+  void RecordMap(const cluster::ClusterMap& map) {
+    keys_.RecordCommittedKeyring(map.keyring);
+    cluster::ProvideRelays(client_.GetEndpoint(), map);
+  }
+
   template <typename T>
   Task<Result<T>> Call(std::string command, monitor::Json arguments) {
     return RunBlocking([directory = runtime_directory_, command, arguments]() -> Result<T> {
