@@ -97,7 +97,7 @@ Result<HostResources> OpenResources(real_runtime::RealEventLoop& loop,
                                     const config::NodeConfig& config,
                                     const security::KeyStore& keys,
                                     const ExitReporter& exit_reporter) {
-  const host::Path map_directory = config.data_directory / "map";
+  const host::Path map_directory = GetMapDirectory(config.data_directory);
   TRY(host::CreateDirectories(config.data_directory, 0700));
   TRY(host::CreateDirectories(map_directory));
   HostResources resources{

@@ -12,10 +12,14 @@
 #include <csignal>
 
 #include "cluster/controller/exit_reports.h"
+#include "cluster/map/map_persister.h"
+#include "cluster/member/relay_selector.h"
+#include "daemon/file_map_storage.h"
 #include "daemon/node_keys.h"
 #include "fuse_linux/connection/exit_confirmation.h"
 #include "fuse_linux/connection/watchdog.h"
 #include "host/child_process.h"
+#include "runtime/combinators.h"
 #include "security/cluster_client.h"
 
 namespace wutong::daemon {
@@ -33,6 +37,9 @@ struct ReporterSettings {
   std::string data_directory;
 };
 constexpr char kMountByte = 'm';
+// Most reports have ended by then, and need not decode the map.
+constexpr Duration kRelayDelay = 50ms;
+constexpr Duration kFilePollInterval = 10ms;
 
 // Returns whether the kernel's caches of each of the node's mounts were invalidated.
 bool WaitForNodeExit() {
@@ -61,6 +68,19 @@ bool ReceiveFiles(cluster::ReportedFiles& files, bool waits) {
   return has_received;
 }
 
+Task<> ProvideSavedRelays(rpc::RpcEndpoint& rpc, cluster::MapStorage& storage) {
+  co_await Sleep(kRelayDelay);
+  if (const auto map = co_await cluster::LoadPersistedMap(storage))
+    cluster::ProvideRelays(rpc, *map);
+}
+
+// An unreachable controller must not delay the report of further files to the others.
+Task<> WaitForFiles(cluster::ReportedFiles& files) {
+  do {
+    co_await Sleep(kFilePollInterval);
+  } while (!ReceiveFiles(files, /*waits=*/false));
+}
+
 }  // namespace
 
 Result<> RunExitReporter() {
@@ -84,10 +104,22 @@ Result<> RunExitReporter() {
     controllers.push_back(record.address);
   }
   real_runtime::RealEventLoop loop({.max_poll_duration = 0ns});
+  const auto map_storage = CreateFileMapStorage(GetMapDirectory(settings.data_directory));
+  const auto send_reports = [&](rpc::RpcEndpoint& rpc) -> Task<> {
+    const auto send_report = [&] {
+      return report(rpc, controllers, settings.process, reported_files);
+    };
+    // Only a call that starts after the relays are known searches for one.
+    bool is_done =
+        (co_await RunUntil(send_report(), ProvideSavedRelays(rpc, *map_storage))).has_value();
+    while (!is_done) {
+      is_done = (co_await RunUntil(send_report(), WaitForFiles(reported_files))).has_value();
+    }
+  };
   do {
     // A controller closes an idle connection.
     const security::ClusterClient client(loop, *keys);
-    loop.RunTask(report(client.GetEndpoint(), controllers, settings.process, reported_files));
+    loop.RunTask(send_reports(client.GetEndpoint()));
   } while (ReceiveFiles(reported_files, /*waits=*/true));
   return {};
 }

@@ -44,7 +44,7 @@ class UpgradeBarrier {
   }
 
   Task<Result<>> Run() {
-    const auto storage = CreateFileMapStorage(config_.data_directory / "map");
+    const auto storage = CreateFileMapStorage(GetMapDirectory(config_.data_directory));
     map_ = (co_await cluster::LoadPersistedMap(*storage)).value_or(cluster::ClusterMap());
     if (const Result<> result = co_await CheckDisk(); !result) {
       RecordRefusal(fmt::format("node {:?}: {}", config_.name, result.error().message));

@@ -6,6 +6,9 @@ namespace wutong::cluster {
 namespace {
 
 constexpr Duration kReportTimeout = 1s;
+// Nothing replaces the report of a file. This exceeds the search for a relay.
+constexpr Duration kFileReportTimeout = 5s;
+constexpr Duration kRetryInterval = 100ms;
 // These bound the size of the map. The lock masters store the files long before that age.
 constexpr size_t kMaxMapInodeCount = 8192;
 constexpr uint64_t kMaxRecordAgeTicks = 600;
@@ -32,14 +35,21 @@ void AddFiles(const ReportedFiles& added, ReportedFiles& files) {
   AddInodes(added.unused_mark_inodes, files.unused_mark_inodes);
 }
 
+Task<> CallController(rpc::RpcEndpoint& rpc, Address controller, ReportExitRequest request) {
+  while (!co_await rpc.Call(controller, {}, request, {rpc::Channel::kControl, kReportTimeout}) &&
+         request.files.CountInodes() > 0) {
+    co_await Sleep(kRetryInterval);
+  }
+}
+
 Task<> SendReport(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
                   ReportExitRequest request) {
-  std::vector<Task<Result<rpc::EmptyResponse>>> calls;
+  std::vector<Task<>> calls;
   calls.reserve(controllers.size());
   for (const Address& controller : controllers) {
-    calls.push_back(rpc.Call(controller, {}, request, {rpc::Channel::kControl, kReportTimeout}));
+    calls.push_back(CallController(rpc, controller, request));
   }
-  co_await WhenAll(std::move(calls));
+  co_await RunWithTimeout(WhenAll(std::move(calls)), kFileReportTimeout);
 }
 
 }  // namespace

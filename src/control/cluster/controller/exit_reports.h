@@ -13,8 +13,8 @@
 namespace wutong::cluster {
 
 // Tells every controller that every thread of the process has exited, and that its machine's kernel
-// answers nothing from caches. Makes one attempt; if it fails, the lease applies. A further report
-// can add `files`.
+// answers nothing from caches. If the report fails, the lease applies. One that has `files` is
+// repeated for a few seconds, and a further report can add more.
 Task<> ReportProcessExit(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
                          ProcessToken process, ReportedFiles files = {});
 
