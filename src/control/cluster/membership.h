@@ -121,6 +121,11 @@ class Membership {
     }
   }
 
+  // Returns whether a process listens at the address of `node`, which need not be live.
+  Task<bool> ProbeProcess(NodeId node) {
+    return rpc_.ProbeDirectPath(GetMap().nodes.at(node).address);
+  }
+
   // Serves `Request` in this incarnation's scope. `handler` starts once the sender's epoch is
   // installed, and only if the sender is live; otherwise the caller gets kFenced. Requests of one
   // sender on one channel start in order.

@@ -21,6 +21,7 @@
 #include "fs/files/write_back.h"
 #include "fs/files/write_marks.h"
 #include "fs/node_file_system.h"
+#include "fs/restart/restart_monitor.h"
 #include "fs/snapshots/deletion_record.h"
 #include "fs/snapshots/pre_image_allocator.h"
 #include "fs/space/allocator.h"
@@ -80,6 +81,7 @@ struct Session {
   NameCache names;
   OpenDeadlines open_deadlines;
   cluster::ReservationIndex restart_reservations{membership.GetMap()};
+  RestartMonitor restart_monitor{membership};
   ProvisionalChanges provisional{log};
   WriteBack write_back{*this, options.memory_budget_bytes / 3};
   WriteMarks write_marks{*this};

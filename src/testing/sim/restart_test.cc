@@ -89,6 +89,38 @@ TEST(RestartTest, LockIsLostIfReservationExpires) {
             std::vector<std::string>{"/file"});
 }
 
+TEST(RestartTest, CloseOnPeerWaitsUnder6SecondsForFailedRestart) {
+  for (const bool is_isolated : {false, true}) {
+    RestartFarm farm;
+    farm.EndFirstProcess();
+    farm.GetSimulator().GetNetwork().SetIsolated(farm.GetMachine(kRestarting).GetNetwork(),
+                                                 is_isolated);
+    const Duration start_time = farm.GetSimulator().GetTime();
+    for (int count = 0; count < 10; ++count)
+      farm.Call(kPeer, &PathClient::WriteFile, "/file", "new");
+    EXPECT_LT((farm.GetSimulator().GetTime() - start_time) / 1ms, 6000);
+  }
+}
+
+TEST(RestartTest, CloseOnPeerWaitsForSlowRestart) {
+  RestartFarm farm;
+  const Address address = farm.GetNode(kRestarting)->GetRpcEndpoint().GetAddress();
+  farm.EndFirstProcess();
+  // This stands for a process that is opening its disks.
+  auto& machine = farm.GetMachine(kRestarting);
+  auto endpoint =
+      rpc::CreateRpcEndpoint(machine, machine.GetNetwork(), address, address, nullptr).value();
+  std::optional<int> posix_errno;
+  PathClient client(farm.GetFileSystem(kPeer));
+  farm.GetMachine(kPeer).GetScope().Spawn(
+      StoreErrno(client.WriteFile("/file", "new"), posix_errno));
+  farm.GetSimulator().RunFor(15s);
+  EXPECT_EQ(posix_errno, std::nullopt);
+  endpoint.reset();
+  farm.StartNextProcess();
+  EXPECT_TRUE(farm.GetSimulator().RunUntil([&] { return posix_errno == 0; }, 5s));
+}
+
 TEST(RestartTest, LockOutlastsFailureOfOtherReplica) {
   RestartFarm farm;
   farm.LockFile();

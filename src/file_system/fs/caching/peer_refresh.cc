@@ -118,17 +118,23 @@ void InvalidateLocalNames(Session& session, const std::vector<PeerRefresh>& refr
 }
 
 // A node drops the pages of its open files when its lease ends. During a restart, its kernel keeps
-// their sizes.
+// their sizes, so the restart is awaited unless it has failed.
 Task<> RefreshPeer(Session& session, PeerRefresh refresh) {
+  const auto is_restarting = [&] {
+    return refresh.request.is_for_readers &&
+           HasReservedInode(session, refresh.node, refresh.request.inode) &&
+           !session.restart_monitor.HasFailed(refresh.node);
+  };
   const auto needs_answer = [&] {
     const auto& nodes = session.membership.GetMap().nodes;
-    return (nodes.contains(refresh.node) && nodes.at(refresh.node).incarnation != 0) ||
-           (refresh.request.is_for_readers &&
-            HasReservedInode(session, refresh.node, refresh.request.inode));
+    return is_restarting() ||
+           (nodes.contains(refresh.node) && nodes.at(refresh.node).incarnation != 0);
   };
   cluster::RetryBackoff backoff(session.membership, kRetryInterval);
+  std::ignore = is_restarting();  // Its timeout must not follow that of the node's lease.
   while (!co_await session.membership.Call(refresh.node, refresh.request) && needs_answer()) {
-    co_await backoff.WaitForRetry();
+    // A longer delay would add to the timeout of a failed restart.
+    co_await (is_restarting() ? SleepFor(kRetryInterval) : backoff.WaitForRetry());
   }
 }
 
