@@ -4,6 +4,9 @@
 #include "fs/caching/lock_tags.h"
 #include "fs/files/interrupted_writes.h"
 #include "fs/names/ancestors.h"
+#include "fs/names/tree_search.h"
+#include "fs/path_description.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
@@ -12,6 +15,8 @@ namespace {
 constexpr Duration kTaskTimeout = 10s;
 constexpr uint64_t kRecoveryTimeoutTicks = 10;
 constexpr size_t kConcurrentReadCount = 32;
+// A larger tree counts as having each unlocated file.
+constexpr size_t kMaxSearchedEntryCount = 100'000;
 
 uint64_t CountRecoveredIncarnations(const cluster::ClusterMap& map) {
   return map.last_incarnation - map.incarnations.size();
@@ -27,7 +32,7 @@ bool LossIndex::IsKnownToHaveNoLoss(InodeNumber directory) const {
     const auto version = report_versions_.find(loss.first);
     return version != report_versions_.end() && version->second == loss.second.fence_version;
   };
-  return !NeedsLoad() && !HasAwaitedTask() && new_inodes_.empty() &&
+  return !NeedsLoad() && !HasAwaitedTask() && new_inodes_.empty() && unlocated_files_.empty() &&
          !files_by_directory_.contains(directory) && ListAwaitedRecoveries().empty() &&
          std::ranges::all_of(session_.crash_reports.GetLosses(), is_indexed);
 }
@@ -46,6 +51,7 @@ Task<Result<>> LossIndex::CheckDirectory(InodeNumber directory) {
       AddFile(inode);
     }
   }
+  for (const InodeNumber inode : unlocated_files_) AddFile(inode);  // It may have been released.
   StartInspections();
   if (NeedsLoad() && !std::exchange(is_loading_, true)) StartTask(LoadList());
   const TimePoint task_deadline = session_.loop.GetTime() + kTaskTimeout;
@@ -53,11 +59,14 @@ Task<Result<>> LossIndex::CheckDirectory(InodeNumber directory) {
     co_await task_ended_.WaitUntil(std::min(*task_deadlines_.rbegin(), task_deadline));
   }
 
-  const auto files = files_by_directory_.find(directory);
-  if (files == files_by_directory_.end()) co_return {};
+  std::set<InodeNumber> contained_files = co_await SearchUnlocatedFiles(directory);
+  if (const auto files = files_by_directory_.find(directory); files != files_by_directory_.end()) {
+    for (const InodeNumber number : auto(files->second)) {
+      if ((co_await InspectFile(number)).contains(directory)) contained_files.insert(number);
+    }
+  }
   bool has_loss = false;
-  for (const InodeNumber number : auto(files->second)) {
-    if (!(co_await InspectFile(number)).contains(directory)) continue;
+  for (const InodeNumber number : contained_files) {
     // A node that has returned from a fence stores its buffer before it gives up the lock.
     const Result<LockedInode> locked = co_await LockInodeForRead(session_, number);
     if (!locked || session_.lost_writes.CheckNoLoss(*locked->cached)) continue;
@@ -162,8 +171,15 @@ Task<std::set<InodeNumber>> LossIndex::InspectFile(InodeNumber number) {
   const bool has_loss = session_.lost_writes.HasStoredLoss(number, inode);
   std::set<InodeNumber> ancestors;
   // A node can list a file before it has replaced its own mark by the loss.
-  if (inode.status.link_count > 0 && (has_loss || inode.write_loss.buffering_incarnation != 0)) {
+  const bool is_indexed =
+      inode.status.link_count > 0 && (has_loss || inode.write_loss.buffering_incarnation != 0);
+  if (is_indexed) {
     ancestors = (co_await ListAncestors(session_, inode.parent)).value_or(std::set<InodeNumber>());
+  }
+  if (is_indexed && (inode.status.link_count > 1 || inode.parent == 0)) {
+    unlocated_files_.insert(number);
+  } else {
+    unlocated_files_.erase(number);
   }
   if (const auto previous = ancestors_by_file_.extract(number)) {
     for (const InodeNumber directory : previous.mapped()) {
@@ -174,6 +190,19 @@ Task<std::set<InodeNumber>> LossIndex::InspectFile(InodeNumber number) {
   for (const InodeNumber directory : ancestors) files_by_directory_[directory].insert(number);
   if (!ancestors.empty()) ancestors_by_file_[number] = ancestors;
   co_return has_loss ? ancestors : std::set<InodeNumber>();
+}
+
+Task<std::set<InodeNumber>> LossIndex::SearchUnlocatedFiles(InodeNumber directory) {
+  if (unlocated_files_.empty()) co_return {};
+  TreeSearch search{.inodes = unlocated_files_, .remaining_entry_count = kMaxSearchedEntryCount};
+  co_await RunWithTimeout(SearchTree(session_, directory, search), kTaskTimeout);
+  if (search.remaining_entry_count > 0) co_return std::move(search.found_inodes);
+  Log(LogLevel::kWarning,
+      "directory {:?} has {} entries or more, so it counts as containing the {} files that have "
+      "lost writes and several links",
+      ConvertToDisplayPath(session_.DescribePath(directory)), kMaxSearchedEntryCount,
+      search.inodes.size());
+  co_return std::move(search.inodes);
 }
 
 }  // namespace wutong::fs

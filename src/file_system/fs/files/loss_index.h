@@ -13,7 +13,8 @@ struct Session;
 // Knows the directories above the files that have lost writes, because a job can publish a partial
 // file by renaming its directory. No directory records them, so a node that renames a directory
 // reads them from the list of interrupted files. It reads that again after a recovery, and after
-// it has lost kLossIndexLock.
+// it has lost kLossIndexLock. An inode names only its newest link, so while such a file has others,
+// each rename searches its directory's tree.
 class LossIndex {
  public:
   LossIndex(Session& session, EventLoop& loop);
@@ -40,13 +41,17 @@ class LossIndex {
   Task<> LoadList();
   Task<Result<>> ScanRecords();
   Task<> IndexFile(InodeNumber number);
-  // Returns the file's ancestors if it has lost writes. Indexes it if it has or may get some.
+  // Returns the ancestors of the file's own entry if it has lost writes. Indexes it if it has or
+  // may get some.
   Task<std::set<InodeNumber>> InspectFile(InodeNumber number);
+  // Returns those of `unlocated_files_` that may be below `directory`.
+  Task<std::set<InodeNumber>> SearchUnlocatedFiles(InodeNumber directory);
 
   Session& session_;
   ExpiringSemaphore reads_;
   std::map<InodeNumber, std::set<InodeNumber>> ancestors_by_file_;
   std::map<InodeNumber, std::set<InodeNumber>> files_by_directory_;  // The inverse.
+  std::set<InodeNumber> unlocated_files_;           // Each has a link that its inode does not name.
   std::set<InodeNumber> new_inodes_;                // Their inspection has not started.
   std::map<BlockNumber, Version> record_versions_;  // Of the records that have been read.
   std::map<InodeNumber, Version> report_versions_;  // The same for CrashReports::GetLosses.
