@@ -176,7 +176,7 @@ def test_started_reads_are_repeated_and_started_changes_are_not(cluster):
 
 def test_fsync_reports_lost_write_of_exited_process(cluster):
     path = cluster.mounts[2] / "frame"
-    path.touch()
+    path.write_bytes(b"old")  # Its node would refuse a read-only open of a new file.
     with RemoteInterpreter(path) as writer:
         assert writer.evaluate_expression("file.write(b'lost')") == "4"
         cluster.kill_nodes(2)

@@ -189,6 +189,13 @@ def test_refused_write_outlasts_second_crash_before_node_has_joined(cluster):
     check_no_new_name(mount / "partial")
 
 
+def wait_for_late_report(cluster, peer):
+    """Does not wait if the report of the crash has caused the fence, as it does unless the machine
+    is so overloaded that the lease ends first."""
+    if any("its lease has expired" in cluster.read_log(index) for index in range(3)):
+        wait_until(lambda: list_lost_paths(peer) == {"/mapped"})
+
+
 @pytest.mark.parametrize("fault", [
     "crash", "stop",
     pytest.param("power", marks=expect_wrong_errno(
@@ -208,16 +215,15 @@ def test_peer_knows_of_stores_that_node_drops_without_returning(cluster, fault):
         if (peer / "mapped").read_bytes() == b"old":
             break
         cluster.start_node(2)
-    if fault != "power":  # On an overloaded machine, the lease can end before the report.
-        wait_until(lambda: list_lost_paths(peer) == {"/mapped"})
+    if fault != "power":
+        wait_for_late_report(cluster, peer)
     check_no_new_name(peer / "mapped")
     assert sync_file(cluster.mounts[1] / "mapped") == errno.EIO
+    wait_until(lambda: list_lost_paths(peer) == {"/mapped"})
     assert "node2" in run_wutong("interrupted", peer).stdout
 
 
-@pytest.mark.xfail(raises=WrongErrnoError, reason="the report of an exit is not relayed")
 def test_peer_knows_of_stores_that_node_with_relayed_controller_drops(create_cluster):
-    """Not strict, because a failover of the controller would deliver the report."""
     cluster = create_cluster(5, NamespaceCluster)
     peer, mount = cluster.mounts[3:]
     (peer / "mapped").write_bytes(b"old")
@@ -228,7 +234,8 @@ def test_peer_knows_of_stores_that_node_with_relayed_controller_drops(create_clu
         cluster.kill_nodes(4)
         os.chmod(peer / "mapped", 0o600)  # This follows the fence.
     if (peer / "mapped").read_bytes() == b"old":
-        check_errno(errno.EIO, os.rename, peer / "mapped", peer / "frame")
+        wait_for_late_report(cluster, peer)
+        check_no_new_name(peer / "mapped")
 
 
 def test_peer_learns_of_write_that_fails_while_node_is_down(cluster):
@@ -297,9 +304,10 @@ def test_flushed_file_after_a_sweep_over_open_files_has_no_loss(cluster, fail_no
         fail_node(cluster)
         check_errno(0, os.rename, peer / "tile19", peer / "frame")
         if fail_node is crash_and_start:
+            flushed_size = int(writer.evaluate_expression("files[19].tell()"))
             assert writer.evaluate_expression(
                 "files[19].write(b'c') and files[19].close()") == "None"
-            assert (peer / "frame").read_bytes().endswith(b"ac")
+            assert (peer / "frame").read_bytes() == b"a" * flushed_size + b"c"
 
 
 @pytest.mark.parametrize("is_node_down", [True, False])
@@ -315,7 +323,8 @@ def test_write_that_a_crash_refuses_is_a_loss(cluster, is_node_down):
         cluster.start_node(2)
         if not is_node_down:
             assert writer.evaluate_expression("file.write(b'tail')") == "EIO"
-    assert sync_file(mount / "partial") == errno.EIO
+    check_no_new_name(mount / "partial")
+    assert sync_file(mount / "partial", os.O_RDWR) == errno.EIO
     check_no_new_name(mount / "partial")
     check_no_new_name(peer / "partial")
 
@@ -331,7 +340,8 @@ def test_stores_that_a_crash_drops_are_a_loss(cluster):
     # The kernel's periodic write-back can precede the crash.
     if (peer / "mapped").read_bytes() == b"old":
         assert outcome == "EIO"
-        assert sync_file(mount / "mapped") == errno.EIO
+        check_no_new_name(mount / "mapped")
+        assert sync_file(mount / "mapped", os.O_RDWR) == errno.EIO
         assert sync_file(peer / "mapped") == 0
         check_no_new_name(mount / "mapped")
         wait_until(lambda: list_lost_paths(peer) == {"/mapped"})
@@ -465,7 +475,6 @@ def test_move_whose_rename_a_crash_aborts_does_not_publish_copy_of_directory(clu
     assert not is_moved or (cluster.mounts[0] / "shot/partial").read_bytes() == COMPLETE_CONTENTS
 
 
-@expect_wrong_errno("the inode names only the directory of its newest link")
 def test_directory_of_older_link_of_partial_file_is_not_published(cluster):
     peer = cluster.mounts[0]
     for name in ("staging", "preview"):
@@ -485,7 +494,7 @@ def test_move_does_not_publish_copy_of_directory_with_partial_file(cluster):
     assert not (peer / "shot/partial").exists()
 
 
-@expect_wrong_errno("nothing tells a copy from the read of a log or database")
+@expect_wrong_errno("nothing tells a copy from the read of a log's or database's confirmed data")
 def test_copy_without_rename_does_not_publish_partial_file(cluster):
     mount = cluster.mounts[2]
     lose_write(cluster, "partial")
@@ -506,3 +515,15 @@ def test_fsync_of_killed_caller_is_no_report(cluster):
             assert (peer / "partial").read_bytes() == b"old"
             wait_until(lambda: list_lost_paths(peer) == {"/partial"})
             assert sync_file(peer / "partial") == errno.EIO
+
+
+@expect_wrong_errno("the removal of a lock name equals the cleanup of a temporary name")
+def test_release_of_lock_name_reports_dropped_guarded_write(cluster):
+    mount = cluster.mounts[2]
+    (mount / "counter").write_bytes(b"1")
+    with RemoteInterpreter(mount / "counter") as holder:
+        assert holder.evaluate_expression(
+            "open(f'{path}.lock', 'x').close() or file.write(b'2')") == "1"
+        crash_and_start(cluster)
+        if (result := holder.evaluate_expression("os.unlink(f'{path}.lock')")) != "EIO":
+            raise WrongErrnoError(f"the release gave {result}, expected EIO")

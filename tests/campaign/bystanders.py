@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from . import faults as injectors
+from .file_calls import open_for_reading
 from .history import DISCONNECTION_ERRORS, Fault, Operation, Recorder, Violation
 from .mappings import copy_memory, map_file
 from .slow_writers import generate_prefix, measure_file
@@ -124,7 +125,7 @@ class Bystanders:
                 write_and_exit()
             if error_number := os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]):
                 raise OSError(error_number, os.strerror(error_number))
-            with close_afterwards(os.open(path, os.O_RDONLY)) as descriptor:
+            with close_afterwards(open_for_reading(path)) as descriptor:
                 os.fsync(descriptor)  # Fails if the node exited before the job.
 
         path = format_path("unclosed", generate_file_id())
@@ -145,7 +146,7 @@ class Bystanders:
     def _hold_idle_lock(self, recorder: Recorder) -> None:
         """Locks the current file of `_write_locked_file` until that begins another."""
         def hold_lock() -> None:
-            with close_afterwards(os.open(path, os.O_RDONLY)) as descriptor:
+            with close_afterwards(open_for_reading(path)) as descriptor:
                 fcntl.flock(descriptor, fcntl.LOCK_EX)
                 deadline = time.monotonic() + MAX_LOCK_SECONDS
                 while self._locked_file_id.value == file_id and time.monotonic() < deadline:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .contents import (MIN_SIZE, MIXED, PARTIAL, generate_contents, identify_contents,
                        split_log)
-from .file_calls import check_write_size, read_to_end
+from .file_calls import check_write_size, open_for_reading, read_to_end
 from .history import Recorder
 from .mappings import copy_memory, map_file
 from .starvation import call_starved
@@ -132,7 +132,7 @@ class DescriptorCalls:
         descriptors = []
 
         def poll_in_threads() -> str:
-            descriptors.append(os.open(path, os.O_RDONLY))
+            descriptors.append(open_for_reading(path))
             deadline = time.monotonic() + GROWTH_SECONDS
             with ThreadPoolExecutor(len(FOLLOWER_CALLS)) as pool:
                 results = set(pool.map(lambda call: call(poll_contents, descriptors[0], deadline),

@@ -4,7 +4,6 @@ import ctypes
 import errno
 import os
 import stat
-from pathlib import Path
 
 from posix_support import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, libc
 
@@ -53,9 +52,24 @@ def read_to_end(descriptor: int) -> bytes:
     return contents
 
 
+def open_for_reading(path: str) -> int:
+    """The node on which a new file has lost writes opens it only for a caller that can write."""
+    try:
+        return os.open(path, os.O_RDONLY)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return os.open(path, os.O_RDWR)
+
+
+def read_all_bytes(path: str) -> bytes:
+    with open(open_for_reading(path), "rb") as file:
+        return file.read()
+
+
 def read_without_stat(path: str) -> bytes:
     """An `fstat` would refresh the size."""
-    descriptor = os.open(path, os.O_RDONLY)
+    descriptor = open_for_reading(path)
     try:
         return read_to_end(descriptor)
     finally:
@@ -162,15 +176,16 @@ class FileCalls:
     def read_file(self, path: str, hard_link: str | None = None) -> Operation:
         """Opens `hard_link`, if given, which must be a permanent link to `path`."""
         return self._run("read", path,
-                         lambda: identify_contents(Path(hard_link or path).read_bytes()))
+                         lambda: identify_contents(read_all_bytes(hard_link or path)))
 
     def read_digest(self, path: str) -> Operation:
-        return self._run("read", path, lambda: compute_digest(Path(path).read_bytes()))
+        return self._run("read", path, lambda: compute_digest(read_all_bytes(path)))
 
     def read_mapping(self, path: str) -> Operation:
         """`path` must name a file that is not empty, and whose contents never change."""
         def copy_contents() -> str:
-            with open(path, "rb") as file, map_file(file.fileno(), is_writable=False) as mapping:
+            with (open(open_for_reading(path), "rb") as file,
+                  map_file(file.fileno(), is_writable=False) as mapping):
                 copy_memory(mapping, contents := bytearray(len(mapping)))
             return identify_contents(bytes(contents))
 
@@ -193,7 +208,7 @@ class FileCalls:
         descriptors = []
 
         def read_header() -> str | None:
-            descriptors.append(os.open(path, os.O_RDONLY))
+            descriptors.append(open_for_reading(path))
             return parse_version(os.read(descriptors[0], MIN_SIZE))
 
         operation = self._run("read", path, read_header)

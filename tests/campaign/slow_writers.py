@@ -14,7 +14,7 @@ from pathlib import Path
 
 from local_cluster import run_wutong
 
-from .file_calls import check_write_size
+from .file_calls import check_write_size, open_for_reading, read_all_bytes
 from .history import Recorder
 
 SLOW_DIRECTORY = "slow"
@@ -35,7 +35,7 @@ def generate_prefix(path: str, size: int) -> bytes:
 
 
 def sync_path(path: str) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
+    descriptor = open_for_reading(path)
     try:
         os.fsync(descriptor)
     finally:
@@ -92,7 +92,7 @@ def run_slow_writers(root: Path, record_directory: Path, node: int,
 
 def measure_file(path: str) -> list[int]:
     """Returns the size, the length of the correct prefix, and the number of wrong nonzero bytes."""
-    contents = Path(path).read_bytes()
+    contents = read_all_bytes(path)
     expected = generate_prefix(path, len(contents))
     offsets = [] if contents == expected else [
         offset for offset, byte in enumerate(contents) if byte != expected[offset]]

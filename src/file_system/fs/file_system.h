@@ -209,6 +209,9 @@ struct CallStatus {
   CallAdmission* admission = nullptr;
   // Of SyncFile: whether the caller is a thread of the process with this FileLock::pid.
   std::function<bool(uint32_t)> is_of_process;
+  // Of Open and SyncFile: whether the caller is an NFS server, whose descriptors are not those of
+  // its clients.
+  std::function<bool()> is_gateway;
 };
 
 // Caches above the file system. Each call precedes the release of the lock that covered the data,
@@ -259,6 +262,8 @@ class KernelCache {
   // Whether the changes of `inode` belong to a process that has taken no file lock on it. The loss
   // of such a lock then fails only the handle that had it.
   virtual bool IsWrittenWithoutLock(InodeNumber /*inode*/) const { return false; }
+  // Whether a writer has found the open file empty, and no synchronization has followed.
+  virtual bool LacksConfirmedContents(InodeNumber /*inode*/) const { return false; }
   // A fence has ended the lock of an open file. With `had_file_lock`, its dirty pages must not be
   // written back. InvalidateAll follows.
   virtual void RecordLostLock(InodeNumber /*inode*/, bool /*had_file_lock*/) {}

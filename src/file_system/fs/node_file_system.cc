@@ -338,7 +338,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           CO_TRY(CheckAccess(call, *locked.cached, options.access));
           CO_TRY(CheckNotAbandoned(change_call));
           CO_TRY(CheckContentsAreCurrent(session, inode, locked.GetInode()));
-          if (options.access == R_OK) CO_TRY(session.lost_writes.CheckMayCopy(*locked.cached));
+          if (options.access == R_OK)
+            CO_TRY(session.lost_writes.CheckMayCopy(*locked.cached, call));
           handle.is_directory = locked.GetInode().IsDirectory();
           session.membership.GetScope().Spawn(session.PinOpenFile(inode));
           if (!options.is_writable && !handle.is_directory) {
@@ -383,8 +384,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         },
         call);
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(request.handle);
-    if (offset || !handle) co_return offset;
-    if (request.writeback_check) {
+    if (!handle) co_return offset;
+    if (offset) {
+      handle->failure_version = 0;  // It has outlasted that fence.
+      handle->has_refused_write = false;
+    } else if (request.writeback_check) {
       // The pages may hold the stores of any handle's mapping.
       handle->file->FailWritableHandles(GetPosixErrno(offset.error()));
       co_await StoreLoss(handle->file->inode,
@@ -393,6 +397,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
                !std::exchange(handle->has_refused_write, true)) {
       // A writer from before the node's crash. Many ignore the error of their last write.
       co_await StoreLoss(handle->file->inode, [&] { return handle->failure_version; });
+    } else if (handle->is_writable && GetPosixErrno(offset.error()) == EIO &&
+               !handle->has_refused_write) {
+      // A former lock holder, or a writer whose handle has failed with a lock.
+      std::ignore = co_await runner_.Run<void>(
+          [&](Session& session) { return session.lost_writes.RecordRefusedWrite(*handle); });
     }
     co_return offset;
   }

@@ -414,7 +414,7 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
     case FUSE_GETATTR:
       return HandleGetAttributes(context_, request);
     case FUSE_SETATTR:
-      return HandleSetAttributes(context_, request);
+      return HandleSetAttributes(context_, request, handles_);
     case FUSE_GETXATTR:
       return HandleGetExtendedAttribute(context_, request);
     case FUSE_LISTXATTR:

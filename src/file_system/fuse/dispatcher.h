@@ -78,6 +78,9 @@ class RequestDispatcher final : public fs::KernelCache {
   bool IsWrittenWithoutLock(fs::InodeNumber inode) const override {
     return handles_.GetWriters().IsWrittenWithoutLock(inode);
   }
+  bool LacksConfirmedContents(fs::InodeNumber inode) const override {
+    return context_.state.crash_state.unconfirmed_files.FindRecord(inode) != nullptr;
+  }
   void RequestAppendEnd(fs::InodeNumber inode) override { context_.appends.RequestEnd(inode); }
   void InvalidateInode(fs::InodeNumber inode) override;
   void InvalidateAbsences(fs::InodeNumber directory) override;

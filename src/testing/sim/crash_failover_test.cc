@@ -19,7 +19,8 @@ Duration FinishWorkload(FaultTestFarm& farm, RandomWorkload& workload, size_t fa
   for (const Operation& operation : workload.GetHistory().operations) {
     if (operation.node == faulty_node) continue;
     // CheckHistory accepts these only for a file whose writes the faulty node may have lost.
-    if (operation.type != OperationType::kRename && operation.type != OperationType::kLink) {
+    if (faulty_node >= farm.GetNodeCount() ||
+        (operation.type != OperationType::kRename && operation.type != OperationType::kLink)) {
       EXPECT_NE(operation.error, EIO) << DescribeOperation(operation);
     }
     longest_call = std::max(longest_call, operation.end.value().time - operation.start.time);

@@ -134,6 +134,40 @@ TEST_F(LostWriteTest, PeersKnowOfTheFirstWriteOfANodeThatNeverReturns) {
   farm_.ExpectClean();
 }
 
+TEST_F(LostWriteTest, DirectoriesAboveAnOlderLinkAreRefused) {
+  const fs::HandleId handle = OpenNestedFile();
+  farm_.Call(kPeer, &PathClient::Link, kNestedPath, "/preview");
+  farm_.Call(kWriter, &PathClient::Write, handle, 0, "new");
+  farm_.KillAndRecover(kWriter, kPeer);
+  ExpectDirectoryIsRefusedUntilRerun();
+}
+
+TEST_F(LostWriteTest, DirectoriesAreRefusedAfterTheRemovalOfTheNewestLink) {
+  const fs::HandleId handle = OpenNestedFile();
+  for (int index = 0; index < 1200; ++index) {  // A listing of several pages.
+    farm_.Call(kPeer, &PathClient::WriteFile, fmt::format("/staging/layer/tile{}", index), "");
+  }
+  farm_.Call(kPeer, &PathClient::Link, kNestedPath, "/preview");
+  farm_.Call(kPeer, &PathClient::Unlink, "/preview");
+  farm_.Call(kWriter, &PathClient::Write, handle, 0, "new");
+  farm_.KillAndRecover(kWriter, kPeer);
+  ExpectDirectoryIsRefusedUntilRerun();
+}
+
+TEST_F(LostWriteTest, WriteThatALostFileLockRefusesIsALoss) {
+  const fs::HandleId handle = BufferWrite();
+  fs::FileSystem& file_system = farm_.GetFileSystem(kWriter);
+  const file_lock::LockedRange range{file_lock::FileLockType::kExclusive};
+  ASSERT_TRUE(farm_.RunTask(kWriter, file_system.SetFileLock({range, 1, handle}, nullptr)));
+  ASSERT_TRUE(farm_.RunTask(kWriter, file_system.SyncFile(handle)));
+  PauseWriterUntilRecovered();
+  farm_.GetMachine(kWriter).Resume();
+  farm_.RunFor(5s);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Write, handle, 3, "tail")), EIO);
+  ExpectNoNewName(kPeer);
+  EXPECT_EQ(CountListedLosses(), 1);
+}
+
 TEST_F(LostWriteTest, RenameThatStartsBeforeTheRecoveryFails) {
   BufferOverwrite(O_WRONLY | O_TRUNC);
   farm_.KillNode(kWriter, /*is_power_loss=*/true);

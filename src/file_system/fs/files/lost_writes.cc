@@ -11,6 +11,13 @@
 namespace wutong::fs {
 namespace {
 
+// A client's copy after a failed rename has begun by then.
+constexpr Duration kGatewayRefusalTimeout = 4s;
+
+bool IsGateway(const CallStatus* call) {
+  return call != nullptr && call->is_gateway && call->is_gateway();
+}
+
 wal::Sequence LogInode(Session& session, CachedInode& cached, Visibility visibility) {
   Change change(session);
   change.PutInode(cached);
@@ -35,6 +42,8 @@ bool AffectsContents(const PendingLoss& loss, const Inode& inode) {
 }
 
 }  // namespace
+
+LostWrites::LostWrites(Session& session) : session_(session), start_time_(session.loop.GetTime()) {}
 
 void LostWrites::AddBufferMark(Change& change, CachedInode& cached, OpenFile& file) {
   ConvertForeignMark(cached);
@@ -103,6 +112,7 @@ void LostWrites::ClearLosses(Inode& inode, InodeNumber number) const {
 void LostWrites::RecordLoss(InodeNumber inode, PendingLoss loss) {
   const auto [pending, is_new] = session_.open_files.GetPendingLosses().try_emplace(inode, loss);
   session_.loss_index.AddFile(inode);
+  gateway_reports_.erase(inode);
   if (is_new) return session_.membership.GetScope().Spawn(StorePendingLoss(inode));
   // The latest writes decide whether a truncation has followed all of them.
   pending->second.data_version = pending->second.data_version && loss.data_version
@@ -112,14 +122,32 @@ void LostWrites::RecordLoss(InodeNumber inode, PendingLoss loss) {
   ++pending->second.repetition_count;
 }
 
+Task<Result<>> LostWrites::RecordRefusedWrite(Handle& handle) {
+  const OpenFile& file = *handle.file;
+  const Version fence_version = handle.failure_version;
+  if (fence_version == 0) co_return {};
+  LockedInode locked = CO_TRY(co_await LockInodeForRead(session_, file.inode));
+  handle.has_refused_write = true;
+  if (file.peer_version > fence_version ||
+      locked.GetInode().data_version > std::max(file.known_data_version, fence_version)) {
+    co_return {};
+  }
+  if (!HasLoss(*locked.cached)) RecordLoss(file.inode, {.data_version = fence_version});
+  locked = LockedInode();
+  const KernelCache* const cache = session_.kernel_cache;
+  if (cache != nullptr && cache->LacksConfirmedContents(file.inode)) RecordRefusal(file.inode);
+  co_await WaitUntilStored(file.inode);
+  co_return {};
+}
+
 void LostWrites::ResumePendingLosses() {
   cluster::Membership& membership = session_.membership;
   const Version fence_version =
       GetFenceVersion(membership.GetMap().nodes.at(membership.GetNodeId()));
   for (const auto& [id, handle] : session_.open_files.GetHandles()) {
-    if (!handle->has_lost_lock || handle->is_writable) continue;
+    if (!handle->has_lost_lock && !handle->is_writable) continue;
     if (handle->failure_version == 0) handle->failure_version = fence_version;
-    if (session_.kernel_cache != nullptr) {
+    if (!handle->is_writable && session_.kernel_cache != nullptr) {
       session_.kernel_cache->RecordFailedHandle(id, handle->failure_version);
     }
   }
@@ -152,17 +180,26 @@ Result<> LostWrites::CheckNoLoss(const CachedInode& cached) const {
 
 void LostWrites::RecordRefusal(InodeNumber inode) {
   session_.open_files.GetRefusedInodes().insert(inode);
+  refusal_times_[inode] = session_.loop.GetTime();
   if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordRefusal(inode, true);
 }
 
-Result<> LostWrites::CheckMayCopy(const CachedInode& cached) {
+Result<> LostWrites::CheckMayCopy(const CachedInode& cached, const CallStatus* call) {
   std::set<InodeNumber>& refused_inodes = session_.open_files.GetRefusedInodes();
   if (!refused_inodes.contains(cached.number)) return {};
   if (HasLoss(cached)) {
+    const TimePoint refusal_time =
+        refusal_times_.try_emplace(cached.number, start_time_).first->second;
+    if (session_.loop.GetTime() >= refusal_time + kGatewayRefusalTimeout && IsGateway(call))
+      return {};
     return RefuseCall("open", cached.number,
-                      "has lost writes, and this node has refused to rename or link it");
+                      "has lost writes, so this node permits no copy; read it on another node");
   }
+  // The next write through a failed handle is a loss. One of the handles is the caller's.
+  const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
+  if (file && file->last_drop_number > 0 && file->handle_count > 1) return {};
   refused_inodes.erase(cached.number);
+  refusal_times_.erase(cached.number);
   if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordRefusal(cached.number, false);
   return {};
 }
@@ -180,7 +217,8 @@ bool LostWrites::MayHaveUnreportedLoss(InodeNumber inode) const {
   const std::shared_ptr<CachedInode> cached = session_.inodes.Find(inode);
   return !cached || (session_.locks.GetRights(inode) & lock::kRead) == 0 ||
          session_.open_files.GetPendingLosses().contains(inode) || HasUnreportedLoss(*cached) ||
-         HasReportedLoss(cached->inode, inode);
+         HasReportedLoss(cached->inode, inode) ||
+         (HasLoss(*cached) && !gateway_reports_.contains(inode));
 }
 
 // The report need not be durable: without it, a later fsync fails too.
@@ -195,7 +233,10 @@ Task<Result<bool>> LostWrites::ReportLoss(InodeNumber inode, const CallStatus* c
   }
   if (!locked && GetPosixErrno(locked.error()) == ESTALE) co_return false;
   if (!locked) co_return std::unexpected(locked.error());
-  if (!HasUnreportedLoss(*locked->cached)) co_return false;
+  // A client has no failed descriptor there, so another process must not consume its only report.
+  const bool is_new_to_gateway =
+      HasLoss(*locked->cached) && IsGateway(call) && gateway_reports_.insert(inode).second;
+  if (!HasUnreportedLoss(*locked->cached)) co_return is_new_to_gateway;
   const InodeNumber parent = locked->GetInode().parent;
   std::string name = locked->GetInode().name;
   locked = LockedInode();

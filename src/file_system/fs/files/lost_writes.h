@@ -23,7 +23,7 @@ class LostWrites {
   };
   using MarkPin = std::unique_ptr<OpenFile, MarkUnpinner>;
 
-  explicit LostWrites(Session& session) : session_(session) {}
+  explicit LostWrites(Session& session);
 
   // Marks `cached` in `change`, which logs it.
   void AddBufferMark(Change& change, CachedInode& cached, OpenFile& file);
@@ -41,6 +41,9 @@ class LostWrites {
 
   // This node has dropped writes to the file. Stores that in the background.
   void RecordLoss(InodeNumber inode, PendingLoss loss);
+  // A write through the writable `handle` has failed with EIO. That is a loss if the handle is from
+  // before a fence, unless a peer has changed the file since, as the next holder of a lock does.
+  Task<Result<>> RecordRefusedWrite(Handle& handle);
   // Stores the losses that an earlier incarnation or process has recorded, and from then on the
   // CrashReports on the files of which this node is the lock master.
   void ResumePendingLosses();
@@ -52,14 +55,16 @@ class LostWrites {
   Result<> CheckNoLoss(const CachedInode& cached) const;
   // A rename or link has failed for the file. Many programs then copy it instead.
   void RecordRefusal(InodeNumber inode);
-  // For a read-only open: fails with EIO after RecordRefusal, while the file has lost writes.
-  Result<> CheckMayCopy(const CachedInode& cached);
+  // For a read-only open: fails with EIO after RecordRefusal, while the file has lost writes. An
+  // NFS server opens a file for each GETATTR, so it is refused only for a few seconds.
+  Result<> CheckMayCopy(const CachedInode& cached, const CallStatus* call);
   // Logs that `operation` fails because `inode` `reason`, and fails with EIO.
   Result<> RefuseCall(std::string_view operation, InodeNumber inode, std::string_view reason) const;
   // False if the cached inode shows that ReportLoss would return false.
   bool MayHaveUnreportedLoss(InodeNumber inode) const;
   // For fsync(2), which must fail if this returns true: the file has a loss that no fsync has
-  // reported. The caller must not suspend before its reply. An abandoned `call` reports nothing.
+  // reported, or none of this node's NFS server. The caller must not suspend before its reply. An
+  // abandoned `call` reports nothing.
   Task<Result<bool>> ReportLoss(InodeNumber inode, const CallStatus* call);
   // Implements NodeFileSystem::ReleaseLostWrites.
   Task<Result<bool>> ReleaseFile(InodeNumber inode);
@@ -85,6 +90,9 @@ class LostWrites {
   Session& session_;
   Condition loss_stored_;
   std::map<InodeNumber, Version> report_versions_;  // Of the calls of RecordReportedLoss.
+  const TimePoint start_time_;
+  std::map<InodeNumber, TimePoint> refusal_times_;  // Of RecordRefusal.
+  std::set<InodeNumber> gateway_reports_;  // An fsync of an NFS server has reported their losses.
 };
 
 }  // namespace wutong::fs

@@ -194,8 +194,10 @@ struct Handle {
   uint64_t reported_drop_number = 0;
   std::unique_ptr<ListingCursor> cursor;
   bool has_lost_lock = false;      // It held a file lock when the node was fenced.
-  bool has_refused_write = false;  // A crash has failed it, and it has lost a write since.
-  Version failure_version = 0;     // Of the fence of that crash, once the node has joined.
+  bool has_refused_write = false;  // It has lost a write since `failure_version`.
+  // Of the crash that has failed it, or else of the first fence since its last write, once the node
+  // has joined.
+  Version failure_version = 0;
   Readahead readahead;
 };
 

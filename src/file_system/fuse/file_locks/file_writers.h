@@ -29,6 +29,8 @@ class FileWriters {
   void AddHandle(fs::InodeNumber inode, fs::HandleId handle, ThreadId opener_id, bool is_mappable);
   // Call when the file system has closed any handle.
   void RemoveHandle(fs::InodeNumber inode, fs::HandleId handle);
+  // Whether an open handle can change the file, or has locked it.
+  bool HasFile(fs::InodeNumber inode) const { return files_.contains(inode); }
   void RecordLock(fs::InodeNumber inode, fs::HandleId handle, ThreadId process_id);
   std::optional<ThreadId> FindLocker(fs::InodeNumber inode, fs::HandleId handle) const {
     const auto file = files_.find(inode);

@@ -263,7 +263,8 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   return ReplyWithAttributes(context, request, arguments, /*may_be_rename=*/true);
 }
 
-Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
+Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request,
+                                   HandleTable& handles) {
   fs::AttributeChanges changes =
       ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
   RecordKernelCheck(context, request, request.node);
@@ -289,6 +290,7 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
     record->RecordCall(request.call, KernelInode::Effect::kChangesAttributes);
     record->RecordTruncation(attributes.status.size);
     context.checksums.RecordTruncation(request.inode, *changes.size);
+    if (changes.size == 0) handles.RecordEmptyFile(request.inode);
     // Like a reader, its thread can sleep on the last page, which it then zeroes.
     context.cache.RecordReader(record, request.call->thread_id);
   } else if (const auto prepared = co_await context.cache.PrepareAttributes(

@@ -132,6 +132,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
         file->is_direct ? WriteDirectly(request, *file, std::move(write), arguments.offset)
                         : WriteThroughCache(request, *file, std::move(write), arguments.offset);
     size = CO_TRY(co_await task);
+    if ((arguments.flags & O_DSYNC) != 0) handles_.RecordConfirmedContents(file->inode);
     file->record->RecordGrowth(arguments.offset + size);
     if (!request.status.is_abandoned) file->record->ExchangeFailedWriter(std::nullopt);
     RecordInodeChange(context_, request, file->inode, request.node);
@@ -401,11 +402,13 @@ Task<Result<>> FileHandlers::HandleSync(Request& request) {
   const fs::HandleId handle = request.arguments.ReadStruct<fuse_fsync_in>().fh;
   const HandleTable::FileCall file = handles_.BeginCall(handle);
   handles_.MirrorWriterState(handle);
+  handles_.IdentifyGateway(request);
   request.status.is_of_process = [this, pid = request.header.pid](uint32_t process_id) {
     return context_.processes.IsThreadOfProcess(pid, process_id);
   };
   CO_TRY(
       co_await FlushFile(*file, "fsync", context_.file_system.SyncFile(handle, &request.status)));
+  handles_.RecordConfirmedContents(file->inode);
   request.SendReply();
   co_return Result<>{};
 }

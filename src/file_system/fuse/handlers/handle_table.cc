@@ -40,6 +40,7 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
   if (file.needs_flush) {
     writers_.AddHandle(file.inode, opened.handle, FindOpenerProcess(opened.handle),
                        file.IsMappable());
+    if (attributes.status.size == 0) RecordEmptyFile(file.inode);
   }
   // Writes go through the page cache only where a shared mapping needs that. The kernel splits such
   // a write at a page boundary, which would tear an append.
@@ -111,6 +112,10 @@ void HandleTable::MirrorFlushState(fs::InodeNumber inode) {
   }
 }
 
+void HandleTable::RecordEmptyFile(fs::InodeNumber inode) {
+  if (writers_.HasFile(inode)) unconfirmed_files_.StoreRecord({inode});
+}
+
 void HandleTable::RecordVolatileState(fs::HandleId handle) {
   if (HandleRecord* const record = records_.FindRecord(handle)) record->has_volatile_state = true;
 }
@@ -140,6 +145,12 @@ ThreadId HandleTable::FindOpenerProcess(fs::HandleId handle) {
     file.opener_process_id = context_.processes.FindProcessId(file.opener_id);
   }
   return file.opener_process_id;
+}
+
+void HandleTable::IdentifyGateway(Request& request) const {
+  request.status.is_gateway = [this, thread_id = request.call->thread_id] {
+    return context_.processes.IsGateway(context_.processes.FindProcessId(thread_id));
+  };
 }
 
 HandleTable::FileCall HandleTable::BeginCall(fs::HandleId handle) {
@@ -179,6 +190,7 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
   }
   co_await context_.file_system.Close(handle, *kind);
   writers_.RemoveHandle(inode, handle);
+  if (!writers_.HasFile(inode)) RecordConfirmedContents(inode);
   MirrorFlushState(inode);
 }
 

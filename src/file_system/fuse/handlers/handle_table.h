@@ -42,6 +42,8 @@ class HandleTable {
   }
   // Returns the opener's own id if that thread has exited before the first call.
   ThreadId FindOpenerProcess(fs::HandleId handle);
+  // Sets CallStatus::is_gateway.
+  void IdentifyGateway(Request& request) const;
   FileWriters& GetWriters() { return writers_; }
   const FileWriters& GetWriters() const { return writers_; }
   bool HasWriters() const {
@@ -67,6 +69,10 @@ class HandleTable {
   // Call it before a flush through `handle`, whose writer may then outlive a crash.
   void MirrorWriterState(fs::HandleId handle);
 
+  // These keep the file's UnconfirmedFileRecord current. Call them before the reply.
+  void RecordEmptyFile(fs::InodeNumber inode);
+  void RecordConfirmedContents(fs::InodeNumber inode) { unconfirmed_files_.EraseRecord(inode); }
+
   void ReportWriteFailure(std::string_view operation, fs::InodeNumber inode, const Error& error);
 
  private:
@@ -74,6 +80,8 @@ class HandleTable {
 
   HandlerContext& context_;
   SharedTable<HandleRecord>& records_ = context_.state.crash_state.handles;
+  SharedTable<UnconfirmedFileRecord>& unconfirmed_files_ =
+      context_.state.crash_state.unconfirmed_files;
   std::set<std::pair<fs::InodeNumber, fs::HandleId>> lockers_;  // Of RecordLock.
   std::map<fs::HandleId, OpenFile>& files_ = context_.state.open_files;
   FileWriters writers_{context_.loop, context_.file_system, context_.processes};

@@ -3,6 +3,7 @@
 
 #include "fuse/file_locks/lock_holders.h"
 #include "fuse/handler_context.h"
+#include "fuse/handlers/handle_table.h"
 
 namespace wutong::fuse {
 
@@ -26,7 +27,7 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
 Task<Result<>> HandleReadLink(HandlerContext& context, Request& request);
 
 Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request);
-Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request);
+Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request, HandleTable& handles);
 Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& request);
 Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& request);
 // SETXATTR and REMOVEXATTR.

@@ -109,6 +109,7 @@ Task<Result<OpenHandlers::PreparedOpen>> OpenHandlers::OpenInode(Request& reques
                                                                  uint32_t flags,
                                                                  uint32_t fuse_flags) {
   const fs::OpenOptions options = ParseOpenFlags(flags, fuse_flags);
+  handles_.IdentifyGateway(request);
   // Only a CREATE truncates. Unlike for a SETATTR, the kernel holds back neither writes nor the
   // write-back of mapped pages meanwhile.
   WriteOverlay::Write truncation{.inode = inode, .is_truncation = true};

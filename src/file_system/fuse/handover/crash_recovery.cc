@@ -16,6 +16,14 @@ std::vector<HandleRecord> ListKernelHandles(const CrashMemory& memory,
   return handles;
 }
 
+std::set<fs::InodeNumber> ListUnconfirmedFiles(const CrashMemory& memory) {
+  std::set<fs::InodeNumber> inodes;
+  for (const UnconfirmedFileRecord& file : memory.unconfirmed_files.ListRecords()) {
+    inodes.insert(file.key);
+  }
+  return inodes;
+}
+
 SavedWriterState RecoverWriterState(const HandleRecord& handle) {
   SavedWriterState saved{.has_writer_failed = handle.has_writer_failed,
                          .was_writer_killed = handle.was_writer_killed};
@@ -53,6 +61,7 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
                                            file.has_ambiguous_name, /*is_removed_locally=*/false,
                                            file.needs_handle_lock);
   }
+  const std::set<fs::InodeNumber> unconfirmed_inodes = ListUnconfirmedFiles(memory);
   for (const HandleRecord& handle : ListKernelHandles(memory, unanswered_uniques)) {
     saved.open_files.push_back({.handle = handle.key,
                                 .inode = handle.inode,
@@ -65,7 +74,8 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
                                 .needs_flush = handle.needs_flush,
                                 .is_direct = handle.is_direct,
                                 .writer = RecoverWriterState(handle),
-                                .is_program = handle.is_program});
+                                .is_program = handle.is_program,
+                                .is_unconfirmed = unconfirmed_inodes.contains(handle.inode)});
   }
   for (const LargeFileRecord& file : memory.large_files.ListRecords()) {
     saved.large_files.push_back(FuseNodeId{file.key});
@@ -124,6 +134,12 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
   }
   for (const LostFileRecord& file : memory.refused_files.ListRecords()) {
     saved.refused_inodes.insert(file.key);
+  }
+  // The job of such a writer has outlived the crash, and may ignore its errors and copy the file.
+  for (const fs::InodeNumber inode : ListUnconfirmedFiles(memory)) {
+    if (!resumable_inodes.contains(inode) || lost_inodes.contains(inode)) {
+      saved.refused_inodes.insert(inode);
+    }
   }
   for (auto& [inode, file] : files) {
     file.inode = inode;

@@ -60,6 +60,14 @@ struct FlushedFileRecord {
   fs::InodeNumber key = 0;
 };
 
+// A file that has no confirmed contents: a writer has found it empty or has emptied it, and neither
+// a synchronization nor the last close of its writers has followed.
+struct UnconfirmedFileRecord {
+  static constexpr size_t kCapacity = size_t{1} << 16;  // Exceeds the limit of writable handles.
+
+  fs::InodeNumber key = 0;
+};
+
 // A file of FileSystem::ListPendingLosses or ListRefusedFiles.
 struct LostFileRecord {
   static constexpr size_t kCapacity = size_t{1} << 20;
@@ -135,6 +143,7 @@ struct CrashMemory {
   SharedSlots<HandleRecord> handles;
   SharedSlots<FlushedFileRecord> flushed_files;  // A missing record only fails the file's writers.
   SharedSlots<FlushedFileRecord> unused_marks;   // A missing record only makes the mark a loss.
+  SharedSlots<UnconfirmedFileRecord> unconfirmed_files;
   SharedSlots<LostFileRecord> pending_losses;
   SharedSlots<LostFileRecord> refused_files;
   SharedSlots<NodeRecord> nodes;
@@ -152,6 +161,7 @@ struct CrashState {
             SharedTable(memory->handles),
             SharedTable(memory->flushed_files),
             SharedTable(memory->unused_marks),
+            SharedTable(memory->unconfirmed_files),
             SharedTable(memory->pending_losses),
             SharedTable(memory->refused_files),
             SharedTable(memory->nodes),
@@ -165,6 +175,7 @@ struct CrashState {
   SharedTable<HandleRecord> handles;
   SharedTable<FlushedFileRecord> flushed_files;
   SharedTable<FlushedFileRecord> unused_marks;
+  SharedTable<UnconfirmedFileRecord> unconfirmed_files;
   SharedTable<LostFileRecord> pending_losses;
   SharedTable<LostFileRecord> refused_files;
   SharedTable<NodeRecord> nodes;

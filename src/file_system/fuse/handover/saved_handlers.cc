@@ -55,7 +55,8 @@ std::vector<SavedOpenFile> HandleTable::SaveHandles() const {
                      .is_dirty = file.is_dirty,
                      .was_listed = file.was_listed,
                      .writer = file.writer.SaveState(),
-                     .is_program = file.is_program});
+                     .is_program = file.is_program,
+                     .is_unconfirmed = unconfirmed_files_.FindRecord(file.inode) != nullptr});
     if (file.listing_offsets) saved.back().listing_offsets = file.listing_offsets->GetOffsets();
   }
   return saved;
@@ -98,6 +99,7 @@ void HandleTable::RestoreHandle(const SavedOpenFile& saved) {
   if (file.needs_flush) {
     writers_.AddHandle(file.inode, saved.handle, file.opener_process_id, file.IsMappable());
   }
+  if (saved.is_unconfirmed) RecordEmptyFile(file.inode);
   if (saved.locker_id) writers_.RecordLock(file.inode, saved.handle, *saved.locker_id);
   if (file.IsMappable()) {
     context_.kernel.AddMappableHandle(file.record->GetNode());

@@ -1,0 +1,133 @@
+"""A job that outlives a fault cannot copy its partial file. Confirmed data stays readable."""
+
+import errno
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from local_cluster import run_wutong, wait_until
+from posix_support import get_errno
+from remote_interpreter import RemoteInterpreter
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    """No delay of a test ends the mount."""
+    return create_cluster(settings={"crash_timeout_seconds": 600})
+
+
+def crash_under_writers(cluster, *writers):
+    """Each writer loses a write, whether or not its earlier ones were committed."""
+    cluster.kill_nodes(2)
+    for writer in writers:
+        assert writer.evaluate_expression("file.write(b'tail')") == "ENOTCONN"
+    cluster.start_node(2)
+    for writer in writers:
+        assert writer.evaluate_expression("file.close()") == "EIO"
+
+
+def test_job_cannot_copy_file_that_it_has_created_or_emptied(cluster, local_directory):
+    peer, _, mount = cluster.mounts
+    for name in ("frame", "replaced", "truncated"):
+        (peer / name).write_bytes(b"good")
+    (peer / "empty").touch()
+    with (RemoteInterpreter(mount / "created", "wb") as creator,
+          RemoteInterpreter(mount / "replaced", "wb") as replacer,
+          RemoteInterpreter(mount / "empty", "ab") as appender,
+          RemoteInterpreter(mount / "truncated") as truncator):
+        assert truncator.evaluate_expression("file.truncate(0)") == "0"
+        writers = (creator, replacer, appender, truncator)
+        for writer in writers:
+            assert writer.evaluate_expression("file.write(b'head')") == "4"
+        assert (mount / "created").read_bytes() == b"head"
+        cluster.restart_node(2)
+        crash_under_writers(cluster, *writers)
+    for name in ("created", "replaced", "empty", "truncated"):
+        assert get_errno(shutil.copyfile, mount / name, mount / "frame") == errno.EIO
+        for program, target in (("cp", mount / "frame"), ("mv", local_directory)):
+            assert subprocess.run([program, mount / name, target], timeout=60).returncode == 1
+        assert (peer / name).read_bytes() == b"head"
+    assert (peer / "frame").read_bytes() == b"good"
+
+    run_wutong("interrupted", "--release", peer / "created")
+    assert (mount / "created").read_bytes() == b"head"
+    (peer / "replaced").write_bytes(b"rerun")
+    assert (mount / "replaced").read_bytes() == b"rerun"
+
+
+def test_copy_is_refused_if_loss_follows_read_or_second_crash(cluster):
+    peer, _, mount = cluster.mounts
+    with (RemoteInterpreter(mount / "viewed", "wb") as failed_writer,
+          RemoteInterpreter(mount / "resumed", "wb") as resumed_writer):
+        assert resumed_writer.evaluate_expression(
+            "file.write(b'head') and os.close(os.dup(file.fileno()))") == "None"
+        assert failed_writer.evaluate_expression("file.write(b'head')") == "4"
+        assert (peer / "viewed").read_bytes() == b"head"
+        crash_under_writers(cluster)
+        assert (mount / "viewed").read_bytes() == b"head"
+        assert failed_writer.evaluate_expression("file.write(b'tail')") == "EIO"
+        assert get_errno(shutil.copyfile, mount / "viewed", mount / "frame") == errno.EIO
+        crash_under_writers(cluster, resumed_writer)
+    for name in ("viewed", "resumed"):
+        assert get_errno(shutil.copyfile, mount / name, mount / "frame") == errno.EIO
+
+
+def test_confirmed_contents_stay_readable(cluster):
+    mount = cluster.mounts[2]
+    with (RemoteInterpreter(mount / "synced", "wb") as synced_writer,
+          RemoteInterpreter(mount / "synchronous", "wb") as synchronous_writer,
+          RemoteInterpreter(mount / "closed", "wb") as closed_writer):
+        assert closed_writer.evaluate_expression("file.write(b'head') and file.close()") == "None"
+        assert synced_writer.evaluate_expression("file.write(b'head') and os.fsync(file)") == "None"
+        assert synchronous_writer.evaluate_expression(
+            "os.pwritev(file.fileno(), [b'head'], 0, os.RWF_DSYNC)") == "4"
+        assert closed_writer.evaluate_expression("bool(file := open(path, 'ab', 0))") == "True"
+        crash_under_writers(cluster, synced_writer, synchronous_writer, closed_writer)
+    for name in ("synced", "synchronous", "closed"):
+        assert (mount / name).read_bytes() == b"head"
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+def test_refused_write_of_former_holder_is_a_loss(cluster, fault):
+    """Only the file that no peer has changed since the fault lacks that write."""
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "lock", "wb") as holder:
+        assert holder.evaluate_expression(
+            f"len(files := [open(f'{mount}/{{name}}', 'wb', 0) for name in ('partial', 'taken')])"
+        ) == "2"
+        assert holder.evaluate_expression(
+            "fcntl.flock(file, fcntl.LOCK_EX) or files[0].write(b'head')"
+            " and any(os.close(os.dup(output.fileno())) for output in files)") == "False"
+        if fault == "crash":
+            crash_under_writers(cluster)
+        else:
+            with cluster.keep_nodes_paused(2):
+                wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+        with (peer / "taken").open("ab") as file:
+            file.write(b"peer")
+        for index in range(2):
+            assert holder.evaluate_expression(f"files[{index}].write(b'tail')") == "EIO"
+    assert get_errno(shutil.copyfile, mount / "partial", mount / "frame") == errno.EIO
+    for directory in (mount, peer):
+        assert get_errno(os.rename, directory / "partial", directory / "frame") == errno.EIO
+    wait_until(lambda: '"/partial" (lost writes' in run_wutong("interrupted", peer).stdout)
+    (peer / "taken").rename(peer / "frame")
+
+
+def test_nfs_server_gets_own_report_and_is_refused_only_briefly(cluster):
+    """Ganesha opens a file read-only for each GETATTR and COMMIT."""
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "partial", "wb") as server:
+        assert server.evaluate_expression(
+            "__import__('pathlib').Path('/proc/self/comm').write_text('ganesha.nfsd')"
+            " and file.write(b'head')") == "4"
+        crash_under_writers(cluster, server)
+        with (peer / "partial").open("rb") as file:
+            assert get_errno(os.fsync, file) == errno.EIO
+        assert server.evaluate_expression(
+            f"__import__('shutil').move(path, '{mount}/frame')") == "EIO"
+        wait_until(lambda: server.evaluate_expression("bool(file := open(path, 'rb'))") == "True")
+        assert [server.evaluate_expression("os.fsync(file)") for _ in range(2)] == ["EIO", "None"]
+        assert get_errno(shutil.copyfile, mount / "partial", mount / "frame") == errno.EIO
