@@ -37,13 +37,13 @@ void TransferTimeSizer::AdjustSize(Sample sample, TimePoint now) {
   if (sample.duration < kMinLatency) {
     request_bytes_ = kMinRequestBytes;
     latency_ = 0ns;
-    half_size_sample_.reset();
+    first_sample_.reset();
     return;
   }
-  if (const std::optional<Sample> half = std::exchange(half_size_sample_, std::nullopt)) {
-    const Duration transfer_time = (sample.duration - half->duration) *
-                                   static_cast<int64_t>(request_bytes_) /
-                                   static_cast<int64_t>(sample.byte_count - half->byte_count);
+  if (first_sample_) {
+    const Duration transfer_time =
+        (sample.duration - first_sample_->duration) * static_cast<int64_t>(request_bytes_) /
+        static_cast<int64_t>(sample.byte_count - first_sample_->byte_count);
     const bool is_too_large = transfer_time * kLatencyDivisor > sample.duration - transfer_time;
     if (is_too_large) {
       request_bytes_ /= 2;
@@ -53,10 +53,12 @@ void TransferTimeSizer::AdjustSize(Sample sample, TimePoint now) {
     }
     if (is_too_large || request_bytes_ == kMaxRequestBytes) {
       expiry_time_ = now + kSizeLifetime;
+      first_sample_.reset();
       return;
     }
+  } else {
+    first_sample_ = sample;
   }
-  half_size_sample_ = sample;
   request_bytes_ *= 2;
 }
 

@@ -33,7 +33,9 @@ class TransferTimeSizer {
   Duration latency_{};
   Sample shortest_;  // Of the last `sample_count_` requests. It includes the least queueing.
   int sample_count_ = 0;
-  std::optional<Sample> half_size_sample_;  // Set if the last change has doubled the size.
+  // Of the smallest size of the current measurement. The larger the difference from it, the less
+  // the noise of the durations counts.
+  std::optional<Sample> first_sample_;
   // Set once the size is chosen. A new measurement then starts from half of it.
   std::optional<TimePoint> expiry_time_;
 };
