@@ -88,19 +88,25 @@ TEST_F(MovedBlocksTest, CloseAfterPeerRenameRewritesNoFlushedData) {
 }
 
 TEST_F(MovedBlocksTest, CloseRewritesEntryThatPeerHasStriped) {
-  farm_.Call(kWriter, &PathClient::MakeDirectory, "/directory");
-  const fs::InodeNumber directory =
-      farm_.Call(kWriter, &PathClient::GetAttributes, "/directory").inode;
-  const fs::HandleId handle =
-      farm_.Call(kWriter, &PathClient::Open, "/directory/file", O_WRONLY | O_CREAT);
-  for (size_t count = 0; count <= fs::kMaxInlineEntryCount; ++count) {
-    farm_.Call(kPeer, &PathClient::WriteFile, fmt::format("/directory/{}", count), "");
+  // A bucket can have the same replicas as its directory, and then shows nothing.
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    const std::string path = fmt::format("/directory{}", attempt);
+    farm_.Call(kWriter, &PathClient::MakeDirectory, path);
+    const fs::InodeNumber directory = farm_.Call(kWriter, &PathClient::GetAttributes, path).inode;
+    const fs::HandleId handle =
+        farm_.Call(kWriter, &PathClient::Open, path + "/file", O_WRONLY | O_CREAT);
+    for (size_t count = 0; count <= fs::kMaxInlineEntryCount; ++count) {
+      farm_.Call(kPeer, &PathClient::WriteFile, fmt::format("{}/{}", path, count), "");
+    }
+    const BlockNumber bucket = fs::GetBucketNumber(ReadStoredInode(kPeer, path), "file");
+    const bool has_lost_replica = KillReplica(bucket, directory);
+    farm_.Call(kWriter, &PathClient::Close, handle);
+    if (!has_lost_replica) continue;
+    ReadStoredInode(kWriter, path);  // Writes the log home.
+    EXPECT_EQ(CountLiveCopies(bucket), 2);
+    return;
   }
-  const BlockNumber bucket = fs::GetBucketNumber(ReadStoredInode(kPeer, "/directory"), "file");
-  ASSERT_TRUE(KillReplica(bucket, directory));
-  farm_.Call(kWriter, &PathClient::Close, handle);
-  ReadStoredInode(kWriter, "/directory");  // Writes the log home.
-  EXPECT_EQ(CountLiveCopies(bucket), 2);
+  FAIL() << "each bucket has the replicas of its directory";
 }
 
 }  // namespace
