@@ -35,6 +35,11 @@ constexpr Duration kQuotaPeriod = 100ms;
 constexpr Duration kPeriodTolerance = 4ms;
 constexpr int kMaxStallIntervalPeriodCount = 50;
 constexpr int kMinPeriodicStallCount = 5;
+// Fewer suffice if each follows the same number of bytes, as a quota's do. Busy cores can cause
+// that every few minutes, so the limit is short unless it recurs.
+constexpr int kMinEqualStallCount = 3;
+constexpr int64_t kQuotaTolerancePercent = 5;
+constexpr Duration kUnconfirmedLimitDuration = 20s;
 // Of the part of a quota that foreground requests leave.
 constexpr int64_t kMinimumRateQuotaPercent = 55;
 
@@ -137,10 +142,18 @@ void RateLimiter::DetectPeriodicStalls(TimePoint now, int64_t quota) {
     first_stall_time_ = now;
     foreground_bytes_ = 0;
   }
-  if (periodic_stall_count_ < kMinPeriodicStallCount) return;
+  const int64_t quota_change = std::abs(quota - std::exchange(last_stall_quota_, quota));
+  const bool is_equal =
+      periodic_stall_count_ > 1 && 100 * quota_change <= kQuotaTolerancePercent * quota;
+  equal_stall_count_ = is_equal ? equal_stall_count_ + 1 : 1;
+  if (periodic_stall_count_ < kMinPeriodicStallCount && equal_stall_count_ < kMinEqualStallCount) {
+    return;
+  }
   const int64_t foreground_rate = ComputeRate(foreground_bytes_, now - first_stall_time_);
   minimum_limit_ = (quota - foreground_rate) * kMinimumRateQuotaPercent / 100;
-  minimum_limit_end_time_ = now + kMaxHoldDuration;
+  const bool is_confirmed = periodic_stall_count_ >= kMinPeriodicStallCount ||
+                            now < minimum_limit_end_time_ + kUnconfirmedLimitDuration;
+  minimum_limit_end_time_ = now + (is_confirmed ? kMaxHoldDuration : kUnconfirmedLimitDuration);
 }
 
 void RateLimiter::RecordStall(TimePoint now) {

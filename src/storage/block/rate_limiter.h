@@ -65,6 +65,8 @@ class RateLimiter {
 
   TimePoint first_stall_time_;
   TimePoint last_stall_time_;
+  int64_t last_stall_quota_ = 0;
+  int equal_stall_count_ = 0;
   int periodic_stall_count_ = 0;
   int64_t foreground_bytes_ = 0;  // Since the first of those stalls.
   int64_t minimum_limit_ = 0;     // Caps `min_bytes_per_second_` until the next time.
