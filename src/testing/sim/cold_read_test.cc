@@ -174,7 +174,10 @@ using Fault = void (*)(SimulatedFarm& farm, size_t index);
 
 // Applies `fault` during the read to a node with replicas and to three without.
 void ReadThroughFault(Fault fault) {
-  for (uint64_t seed = 1; seed <= 2; ++seed) {
+  // With some seeds, no reader asks one of those nodes after its fault.
+  int exclusion_run_count = 0;
+  for (uint64_t seed = 1; exclusion_run_count < 2; ++seed) {
+    ASSERT_LE(seed, 10) << "too few runs have excluded a peer";
     ColdReadOptions options = kOptions;
     options.seed = seed;
     ColdReadScenario scenario(options);
@@ -191,7 +194,7 @@ void ReadThroughFault(Fault fault) {
     }
     const Result<Duration> elapsed = scenario.WaitForReaders();
     EXPECT_TRUE(elapsed) << elapsed.error().message << " seed=" << seed;
-    EXPECT_GT(scenario.GetFarm().SumMetric("cache_peer_exclusions_total"), 0) << "seed=" << seed;
+    exclusion_run_count += scenario.GetFarm().SumMetric("cache_peer_exclusions_total") > 0;
     EXPECT_GT(scenario.GetFarm().SumMetric("rpc_method_33_requests_total"), 0) << "seed=" << seed;
   }
 }

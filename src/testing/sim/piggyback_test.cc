@@ -29,7 +29,10 @@ class PiggybackFarm : public FaultTestFarm {
                      .value();
     for (const BlockNumber stripe : directory_.stripes) {
       replicas_ = ListReplicaIndexes(GetGroupId(stripe));
-      if (std::ranges::min(replicas_) > kPeer && std::ranges::max(replicas_) < kWriter) break;
+      if (std::ranges::min(replicas_) > kPeer && std::ranges::max(replicas_) < kWriter &&
+          !SharesGroupWithWriter(replicas_.front())) {
+        break;
+      }
     }
     // A second writer keeps the directory shared.
     StartTask(kPeer, PublishFiles(kPeer, 300ms));
@@ -76,6 +79,17 @@ class PiggybackFarm : public FaultTestFarm {
   static constexpr size_t kWriter = kNodeCount - 1;
 
  private:
+  // The failure of both would make that group unavailable.
+  bool SharesGroupWithWriter(size_t index) {
+    for (size_t group = 0; group < GetLatestMap().groups.size(); ++group) {
+      const std::vector<size_t> indexes = ListReplicaIndexes(group);
+      if (std::ranges::count(indexes, index) > 0 && std::ranges::count(indexes, kWriter) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   Task<Result<>> PublishFiles(size_t index, Duration interval) {
     const PathClient client(GetFileSystem(index));
     for (int count = 0; !is_stopping_; ++count) {
