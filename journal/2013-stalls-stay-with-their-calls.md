@@ -1,6 +1,7 @@
 # A stall stays with the calls that need the unavailable group
 
 **Status.** S1 to S3 and S6 are built, with cancellation in place of the error `kStalled`, and without the monitor; [entry 2300](2300-a-stalled-wait-is-cancelled.md) replaces the section on locks below. The timeouts under "Deleted" remain, because they also apply in a healthy cluster.
+S4 is built in [entry 2320](2320-an-attachment-held-the-log.md), and the lock table of S5 in [entry 2321](2321-a-fenced-node-kept-its-read-locks.md). [Entry 2301](2301-release-waited-for-an-unavailable-stripe.md) removes the wait of a release for a bucket that is not home.
 The measurements are of 0.3.0, and the rest is the design as it was reasoned from the code. [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
 
 ## Problem

@@ -28,11 +28,13 @@ The guard cancels nothing unless the map has a group without a primary, or a log
   Reading found this before the first run, and `DelayedGrantOfBucketOverwritesNoEntry` shows it. So `WaitForStalledBucket` obtains the bucket's lock once, and no grant of that bucket is cached until then.
 - **The wait without pins must need no more than the call.** At first it scanned with `collects_from_holders` for every listing. A listing under S then waited for a silent holder of a bucket, which it does not need.
 - **A change could succeed and stall others.** Under X with all buckets cached, a create in an unavailable stripe needed only the log. The release of X then waited for that stripe, and so did every peer.
-  Such a create now waits itself. That is a cost: a lone writer used to continue in that case.
+  Such a create now waits itself, because its bucket could not leave the log's memory. That is a cost: a lone writer used to continue in that case.
+  [Entry 2301](2301-release-waited-for-an-unavailable-stripe.md) covers a change that precedes the failure.
 
 ## Evidence
 
 - `StallIsolationTest` starts 400 random calls on seven nodes beside unavailable groups. A record of the tree's blocks says which must return within 6 s. After the groups' return, every call must succeed and the tree must equal the model.
+  The groups fail before the calls, during them, or together with a log; each with and without a snapshot. CI runs 6 seeds, and 180 passed. Before [the log's part](2013-stalls-stay-with-their-calls.md#options-for-the-log) was built, 1 of 60 failed, with a snapshot.
 - Without the rule `stall_needs_blocked_block`, waits are cancelled after 100 µs in a healthy cluster, which exercises each repetition. The campaign passed 200 such seeds, and 300 more with snapshots.
 - The three reproductions on real processes pass: the prefetch, the read, and the node that returns beside its unavailable log.
 
@@ -43,5 +45,6 @@ Each epoch costs one pass over the groups and the incarnations. While any block 
 
 ## What remains
 
-[The manual](../docs/locks.md#stalls) lists three stalls that still reach other calls: the range of a directory's times, a bucket that was not home when its group failed, and a block that a commit or truncation has to read.
+[The manual](../docs/locks.md#stalls) lists three stalls that still reach other calls: the range of a directory's times, an attachment that was in flight, and a block that a change of a file has to read.
+The last would need a release of X without a commit of the accepted writes. `RequiredCompactionKeepsNoLock` is its expected failure. An optional compaction is skipped (`CommitSkipsCompactionOfUnavailableBlock`).
 The cleaner's, the reclaimer's and `lseek`'s repetitions have no test of their own with an unavailable group; only the forced stalls can reach them.

@@ -64,7 +64,7 @@ struct Session {
 
   DelayQueue idle_locks{loop, kIdleLockHoldTime};  // On buckets, group headers and freed inodes.
   StallGuard stalls{membership};
-  MetadataReader metadata{locks, blocks, log};
+  MetadataReader metadata{locks, blocks, log, stalls};
   GroupSelector groups{membership};
   SpaceManager space{membership, local_server, log, groups};
   GroupCounters counters{*this};

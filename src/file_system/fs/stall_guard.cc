@@ -1,6 +1,7 @@
 #include "fs/stall_guard.h"
 
 #include "base/safety_rules.h"
+#include "cluster/protocol.h"
 
 namespace wutong::fs {
 namespace {
@@ -29,6 +30,15 @@ bool StallGuard::HasPrimary(BlockNumber number) const {
   return GetGroupId(number) >= groups.size() || groups[GetGroupId(number)].GetPrimary();
 }
 
+bool StallGuard::HasNoMaster(BlockNumber number) const {
+  if (primary_loss_times_.empty() || HasPrimary(number)) return false;
+  const GroupId group = GetGroupId(number);
+  const auto loss =
+      primary_loss_times_.find({membership_.GetMap().groups[group].primary_epoch, group});
+  return loss != primary_loss_times_.end() &&
+         membership_.GetLoop().GetTime() >= loss->second + cluster::kFenceDelay;
+}
+
 Task<> StallGuard::WaitUntilNoBlockIsBlocked() {
   while (blocked_time_ <= membership_.GetLoop().GetTime()) {
     co_await membership_.GetChangeCondition().Wait();
@@ -38,9 +48,14 @@ Task<> StallGuard::WaitUntilNoBlockIsBlocked() {
 void StallGuard::UpdateFromMap() {
   const cluster::ClusterMap& map = membership_.GetMap();
   const TimePoint now = membership_.GetLoop().GetTime();
-  const bool has_all_primaries =
-      std::ranges::all_of(map.groups, [](const auto& group) { return group.FindPrimaryReplica(); });
-  blocked_time_ = has_all_primaries ? TimePoint::max() : now;
+  std::erase_if(primary_loss_times_, [&](const auto& entry) {
+    return map.groups[entry.first.second].primary_epoch != entry.first.first;
+  });
+  for (size_t group = 0; group < map.groups.size(); ++group) {
+    const cluster::GroupRecord& record = map.groups[group];
+    if (!record.GetPrimary()) primary_loss_times_.try_emplace({record.primary_epoch, group}, now);
+  }
+  blocked_time_ = primary_loss_times_.empty() ? TimePoint::max() : now;
   std::erase_if(fence_times_, [&](const auto& entry) { return !map.MayHoldLocks(entry.first); });
   for (const auto& [incarnation, record] : map.incarnations) {
     if (record.state != cluster::IncarnationState::kFenced || record.IsReplayed()) continue;

@@ -30,6 +30,9 @@ class StallGuard {
   }
 
   bool HasPrimary(BlockNumber number) const;
+  // Whether the group of `number` has had no primary for longer than a lease. No former master
+  // answers then, because each renewal of a lease comes with the map.
+  bool HasNoMaster(BlockNumber number) const;
   // For background work that cannot complete while any block is blocked.
   Task<> WaitUntilNoBlockIsBlocked();
 
@@ -42,6 +45,8 @@ class StallGuard {
   cluster::Membership& membership_;
   const bool is_forced_;  // A test makes waits stall in a healthy cluster.
   const Duration timeout_;
+  // By `primary_epoch` and group: when this node saw that it has no primary.
+  std::map<std::pair<Epoch, GroupId>, TimePoint> primary_loss_times_;
   std::map<Incarnation, TimePoint> fence_times_;  // Of those whose logs are not replayed.
   TimePoint blocked_time_ = TimePoint::max();     // From when some block counts as blocked.
   IntrusiveList<Interruptible> waits_;

@@ -13,7 +13,10 @@ class StallFarm : public SnapshotFarm {
   static constexpr Duration kMaxCallTime = 6s;
 
   explicit StallFarm(uint64_t seed = 1)
-      : SnapshotFarm({.seed = seed, .node_count = 9, .diskless_node_count = 3}) {
+      : SnapshotFarm({.seed = seed,
+                      .node_count = 9,
+                      .diskless_node_count = 3,
+                      .footprint_min_disk_count = 0}) {
     const std::vector<size_t> root_replicas = ListReplicaIndexes(GetGroupId(fs::kRootInode));
     if (std::ranges::count(root_replicas, victims_[0]) > 0) victims_[0] = 3;
     for (size_t group = 0; group < GetLatestMap().groups.size(); ++group) {
@@ -26,6 +29,10 @@ class StallFarm : public SnapshotFarm {
 
   const std::array<size_t, 2>& GetVictims() const { return victims_; }
   bool IsLost(BlockNumber number) const { return lost_groups_.contains(GetGroupId(number)); }
+  bool IsPartlyLost(const fs::Inode& directory) const {
+    return !IsLost(directory.time_range) &&
+           std::ranges::any_of(directory.stripes, std::bind_front(&StallFarm::IsLost, this));
+  }
 
   fs::InodeNumber GetInodeNumber(const std::string& path) {
     return Call(0, &PathClient::GetAttributes, path).inode;
@@ -42,10 +49,7 @@ class StallFarm : public SnapshotFarm {
       Call(0, &PathClient::MakeDirectory, path);
       ShareDirectory(path, 0, 1);
       const fs::Inode inode = ReadInode(path);
-      if (!IsLost(inode.time_range) &&
-          std::ranges::any_of(inode.stripes, std::bind_front(&StallFarm::IsLost, this))) {
-        return inode;
-      }
+      if (IsPartlyLost(inode)) return inode;
     }
   }
 
@@ -65,20 +69,37 @@ class StallFarm : public SnapshotFarm {
       is_directory ? Call(index, &PathClient::MakeDirectory, scratch_path)
                    : Call(index, &PathClient::WriteFile, scratch_path, "lost");
       if (IsLost(Call(index, &PathClient::GetAttributes, scratch_path).inode)) {
-        return Call(0, &PathClient::Rename, scratch_path, path, fs::RenameMode::kReplace);
+        Call(0, &PathClient::Rename, scratch_path, path, fs::RenameMode::kReplace);
+        // No other node then has its lock cached.
+        EXPECT_TRUE(WaitForCall(StartModeChange(index, GetInodeNumber(path))));
+        return;
       }
       Call(index, is_directory ? &PathClient::RemoveDirectory : &PathClient::Unlink, scratch_path);
     }
   }
 
-  // One after the other, so that both logs are replayed.
-  void StopVictims() {
+  // One after the other, so that both logs are replayed. `before_loss` runs between them.
+  void StopVictims(const std::function<void()>& before_loss = {}) {
     RunFor(10s);
     for (const size_t index : victims_) {
+      if (index == victims_.back() && before_loss) before_loss();
       KillAndRecover(index, /*observer=*/0);
       RunFor(5s);
     }
     for (const GroupId group : lost_groups_) CHECK(!GetLatestMap().groups[group].GetPrimary());
+  }
+  // The first victim's log stays unavailable. Its footprint has expired, so it blocks nothing more.
+  void StopVictimsTogether() {
+    wal::WriteAheadLog& log = *GetNode(victims_[0])->GetIncarnation()->log;
+    const GroupId group = *lost_groups_.begin();
+    GetMachine(victims_[0]).GetScope().Spawn(log.SwitchGroup(group));
+    GetMachine(victims_[0]).GetScope().Spawn(log.WaitUntilDurable(log.Append({}).sequence));
+    RunFor(11min);
+    CHECK(log.GetGroup() == group);
+    const Incarnation incarnation = GetMembership(victims_[0]).GetIncarnation();
+    for (const size_t index : victims_) KillNode(index, /*is_power_loss=*/true);
+    RunFor(10s);
+    CHECK(GetLatestMap().MayHoldLocks(incarnation));
   }
   void StartVictims() {
     for (const size_t index : victims_) StartNode(index);

@@ -12,6 +12,8 @@ namespace {
 constexpr int kDirectoryCount = 3;
 constexpr int kFileCount = 400;
 
+enum class Failure : uint8_t { kBeforeCalls, kDuringCalls, kWithUnavailableLog };
+
 struct RecordedFile {
   size_t directory_index = 0;
   std::string path;
@@ -47,17 +49,30 @@ class StallScenario {
   }
 
   // Returns the calls that need no lost block, and have not returned in time.
-  std::vector<std::string> ListDelayedCalls() {
-    farm_.StopVictims();
-    for (const RecordedFile& file : files_) {
-      StartRandomCall(file);
-      farm_.RunFor(random_.GenerateDuration(0ms, 200ms));
+  std::vector<std::string> ListDelayedCalls(Failure failure) {
+    if (failure == Failure::kWithUnavailableLog) {
+      // This revokes the victims' IX.
+      for (int i = 0; i < kDirectoryCount; ++i) {
+        EXPECT_TRUE(
+            farm_.WaitForCall(farm_.StartModeChange(0, farm_.GetInodeNumber(GetDirectoryPath(i)))));
+      }
+      farm_.StopVictimsTogether();
+    } else {
+      farm_.StopVictims([&] {
+        while (failure == Failure::kDuringCalls && calls_.size() < kFileCount / 2) {
+          StartRandomCall(/*max_interval=*/2ms);
+        }
+      });
     }
+    const Duration failover_time = farm_.GetSimulator().GetTime();
+    while (calls_.size() < kFileCount) StartRandomCall(/*max_interval=*/200ms);
     farm_.RunFor(StallFarm::kMaxCallTime);
     std::vector<std::string> descriptions;
     for (const StartedCall& call : calls_) {
       if (call.needs_lost_block) continue;
-      if (call.end_time && *call.end_time <= call.start_time + StallFarm::kMaxCallTime) continue;
+      if (call.end_time &&
+          *call.end_time <= std::max(call.start_time, failover_time) + StallFarm::kMaxCallTime)
+        continue;
       descriptions.push_back(call.description);
     }
     return descriptions;
@@ -120,8 +135,10 @@ class StallScenario {
     call.end_time = farm_.GetSimulator().GetTime();
   }
 
-  // No other call changes `file`.
-  void StartRandomCall(const RecordedFile& file) {
+  // No two calls use the same file.
+  void StartRandomCall(Duration max_interval) {
+    farm_.RunFor(random_.GenerateDuration(0ms, max_interval));
+    const RecordedFile& file = files_[calls_.size()];
     size_t node = 0;
     do {
       node = random_.GenerateIndex(farm_.GetNodeCount());
@@ -178,17 +195,20 @@ class StallScenario {
 };
 
 TEST(StallIsolationTest, CallsThatNeedNoUnavailableGroupComplete) {
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     StallScenario scenario(seed, /*has_snapshot=*/seed % 2 == 0);
-    EXPECT_EQ(scenario.ListDelayedCalls(), std::vector<std::string>());
+    EXPECT_EQ(scenario.ListDelayedCalls(static_cast<Failure>(seed % 3)),
+              std::vector<std::string>());
     scenario.ExpectCompletionAfterRestart();
   }
 }
 
 TEST(StallIsolationTest, DetectsPinThatOutlastsStall) {
   const ScopedRuleRemoval removal("stall_holds_no_pin");
-  EXPECT_FALSE(StallScenario(/*seed=*/1, /*has_snapshot=*/false).ListDelayedCalls().empty());
+  EXPECT_FALSE(StallScenario(/*seed=*/1, /*has_snapshot=*/false)
+                   .ListDelayedCalls(Failure::kBeforeCalls)
+                   .empty());
 }
 
 // Most waits are then cancelled and repeated, also in a healthy cluster.

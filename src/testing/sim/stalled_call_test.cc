@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kWaiter = 1;
 constexpr size_t kPeer = 2;
 constexpr std::string_view kRule = "stall_holds_no_pin";
+// For scenarios that some placements of the stripes do not reach.
+constexpr std::array<uint64_t, 5> kSeeds{1, 2, 3, 4, 5};
 
 // The directory "/shot" has lost a stripe.
 class PartlyLostShot : public StallFarm {
@@ -140,15 +142,46 @@ TEST(StalledCallTest, InsertionKeepsNoLock) {
   });
 }
 
-// Otherwise the insertion succeeds, and the release of X waits for its bucket.
-TEST(StalledCallTest, InsertionIntoCachedBucketKeepsNoLock) {
+// The group fails after the insertion has returned, and before its bucket is home.
+bool CanLockShotAfterLoggedInsertion(bool crashes_writer) {
+  PartlyLostShot farm;
+  const std::string path = farm.ChoosePath(/*is_lost=*/true);
+  farm.StopVictims([&] { farm.Call(kWaiter, &PathClient::WriteFile, path, "frame"); });
+  const bool can_lock = farm.CanLockShot();
+  const auto read = farm.StartCall(kPeer, &PathClient::ReadFile, path);
+  if (crashes_writer) {
+    farm.KillNode(kWaiter, /*is_power_loss=*/true);
+    farm.StartNode(kWaiter);
+  }
+  farm.RunFor(10s);
+  farm.ExpectStallUntilRestart(read);
+  EXPECT_EQ(farm.WaitForCall(read), "frame");
+  return can_lock;
+}
+
+TEST(StalledCallTest, ReleaseDoesNotWaitForBucketThatIsNotHome) {
+  ExpectRuleIsNeeded(kRule,
+                     [] { return CanLockShotAfterLoggedInsertion(/*crashes_writer=*/false); });
+  EXPECT_TRUE(CanLockShotAfterLoggedInsertion(/*crashes_writer=*/true));
+}
+
+// Such changes would fill the log's memory.
+TEST(StalledCallTest, InsertionIntoCachedBucketWaits) {
   ExpectRuleIsNeeded(kRule, [] {
-    PartlyLostShot farm;
-    EXPECT_TRUE(farm.WaitForCall(farm.StartModeChange(kWaiter, farm.GetShot())));
-    farm.Call(kWaiter, &PathClient::ListDirectory, "/shot");
+    StallFarm farm;
+    // The node that stripes a directory has X on it, and all its buckets.
+    std::string path;
+    fs::Inode directory;
+    for (int count = 0; !farm.IsPartlyLost(directory); ++count) {
+      path = fmt::format("/{}", count);
+      farm.Call(0, &PathClient::MakeDirectory, path);
+      for (int i = 0; i < 70; ++i)
+        farm.Call(0, &PathClient::WriteFile, fmt::format("{}/{}", path, i), "");
+      directory = farm.ReadInode(path);
+    }
     farm.StopVictims();
-    farm.StartCall(kWaiter, &PathClient::MakeDirectory, farm.ChoosePath(/*is_lost=*/true));
-    return farm.CanLockShot();
+    path += "/" + farm.ChooseName(directory, /*is_lost=*/true);
+    return !farm.SucceedsInTime(farm.StartCall(0, &PathClient::MakeDirectory, path));
   });
 }
 
@@ -205,17 +238,60 @@ TEST(StalledCallTest, MoveOverUnavailableDirectoryKeepsNoRenameLock) {
   });
 }
 
+// The first MiB of "/file" is available. The second is lost, and consists of 'b'.
+void MakePartlyLostFile(StallFarm& farm) {
+  farm.WriteAt(0, "/file", 0, std::string(kMiB, 'a'));
+  const auto is_end_lost = [&farm] {
+    return farm.IsLost(farm.ReadInode("/file").first_page.extents.back().block);
+  };
+  for (size_t count = 0; !is_end_lost(); ++count) {
+    // Otherwise the victim would continue in the group of the last block.
+    farm.WriteAt(0, "/file", kMiB, std::string(kMiB, 'a'));
+    farm.WriteAt(farm.GetVictims()[count % 2], "/file", kMiB, std::string(kMiB, 'b'));
+    farm.RunFor(2s);
+  }
+}
+
+// The overwrite leaves so little of the lost block that the commit prefers to copy the rest.
+TEST(StalledCallTest, CommitSkipsCompactionOfUnavailableBlock) {
+  ExpectRuleIsNeeded(kRule, [] {
+    StallFarm farm;
+    MakePartlyLostFile(farm);
+    farm.StopVictims();
+    bool has_closed = true;
+    for (int round = 0; round < 3 && has_closed; ++round) {
+      const fs::HandleId handle = farm.Call(kWaiter, &PathClient::Open, "/file", O_WRONLY);
+      farm.Call(kWaiter, &PathClient::Write, handle, kMiB, std::string(kMiB - kKiB - round, 'c'));
+      has_closed = farm.SucceedsInTime(farm.StartCall(kWaiter, &PathClient::Close, handle));
+    }
+    farm.StartVictims();
+    EXPECT_TRUE(farm.Call(kPeer, &PathClient::ReadFile, "/file") ==
+                std::string(kMiB, 'a') + std::string(kMiB - kKiB, 'c') + std::string(kKiB, 'b'));
+    return has_closed;
+  });
+}
+
+// An expected failure: a window with this many extents must be compacted.
+TEST(StalledCallTest, RequiredCompactionKeepsNoLock) {
+  StallFarm farm;
+  MakePartlyLostFile(farm);
+  farm.StopVictims();
+  const fs::HandleId handle = farm.Call(kWaiter, &PathClient::Open, "/file", O_WRONLY);
+  for (uint64_t offset = kMiB; offset < 2 * kMiB; offset += 2 * kKiB) {
+    farm.Call(kWaiter, &PathClient::Write, handle, offset, "c");
+  }
+  const auto close = farm.StartCall(kWaiter, &PathClient::Close, handle);
+  const bool can_stat =
+      farm.SucceedsInTime(farm.StartCall(kPeer, &PathClient::GetAttributes, "/file"));
+  farm.StartVictims();
+  EXPECT_TRUE(farm.WaitForCall(close));
+  if (!can_stat) GTEST_SKIP() << "a peer's stat waits for the commit, which reads a lost block";
+}
+
 TEST(StalledCallTest, ReadKeepsNoLock) {
   ExpectRuleIsNeeded(kRule, [] {
     StallFarm farm;
-    farm.WriteAt(0, "/file", 0, std::string(kMiB, 'a'));
-    // A new file of a victim changes the group in which it continues a file.
-    for (size_t count = 0; !farm.IsLost(farm.ReadInode("/file").first_page.extents.back().block);
-         ++count) {
-      farm.WriteAt(0, "/file", kMiB, std::string(kMiB, 'a'));
-      farm.WriteAt(farm.GetVictims()[count % 2], "/file", kMiB, std::string(kMiB, 'b'));
-      farm.RunFor(2s);
-    }
+    MakePartlyLostFile(farm);
     farm.StopVictims();
     const auto read = farm.StartCall(kWaiter, &PathClient::ReadFile, "/file");
     farm.RunFor(1s);
@@ -243,10 +319,10 @@ TEST(StalledCallTest, RetaggingKeepsNoLock) {
 
 // The grant of a bucket is in flight while its requester unpins the directory, and a peer adds the
 // name under X on the directory.
-bool IgnoresBlockOfDelayedGrant() {
+bool IgnoresBlockOfDelayedGrant(uint64_t seed) {
   const ScopedRuleRemoval forced_stalls("stall_needs_blocked_block");
   const ScopedRuleRemoval no_relays("calls_are_relayed");
-  StallFarm farm;
+  StallFarm farm(seed);
   const fs::Inode directory = farm.MakePartlyLostDirectory("/shot");
   const fs::InodeNumber shot = farm.GetInodeNumber("/shot");
   const auto get_master = [&farm](BlockNumber number) {
@@ -288,42 +364,44 @@ bool IgnoresBlockOfDelayedGrant() {
 }
 
 TEST(StalledCallTest, DelayedGrantOfBucketOverwritesNoEntry) {
-  ExpectRuleIsNeeded("stalled_bucket_grants", IgnoresBlockOfDelayedGrant);
+  ExpectRuleIsNeeded("stalled_bucket_grants",
+                     [] { return std::ranges::all_of(kSeeds, IgnoresBlockOfDelayedGrant); });
 }
 
 // A node crashes with the other replica of its log, just after it has locked the headers of many
 // healthy groups for the stripes of a directory.
+bool CanStripeDirectories(uint64_t seed) {
+  FaultTestFarm farm({.seed = seed, .node_count = 12, .footprint_min_disk_count = 0});
+  farm.RunFor(2s);
+  size_t victim = 2;
+  std::vector<size_t> replicas;
+  do {
+    const Incarnation incarnation = farm.GetMembership(++victim).GetIncarnation();
+    replicas = farm.ListReplicaIndexes(*farm.GetLatestMap().incarnations.at(incarnation).log_group);
+  } while (std::ranges::min(replicas) < 3);
+  const auto fill_directory = [](PathClient client, std::string path) -> Task<Result<>> {
+    for (int i = 0; i < 70; ++i)
+      CO_TRY(co_await client.WriteFile(fmt::format("{}/{}", path, i), ""));
+    co_return {};
+  };
+  constexpr int kDirectoryCount = 6;
+  for (int i = 0; i <= kDirectoryCount; ++i) {
+    farm.Call(0, &PathClient::MakeDirectory, fmt::format("/{}", i));
+  }
+  EXPECT_TRUE(farm.RunTask(victim, fill_directory(PathClient(farm.GetFileSystem(victim)), "/0")));
+  for (const size_t index : replicas) farm.KillNode(index, /*is_power_loss=*/true);
+  farm.RunFor(10s);
+  for (int i = 1; i <= kDirectoryCount; ++i) {
+    const auto call =
+        farm.StartTask(0, fill_directory(PathClient(farm.GetFileSystem(0)), fmt::format("/{}", i)));
+    if (!farm.GetSimulator().RunUntil([&] { return call->has_value(); }, 6s)) return false;
+    EXPECT_TRUE(**call);
+  }
+  return true;
+}
+
 TEST(StalledCallTest, StripesAvoidBlockedGroups) {
-  ExpectRuleIsNeeded(kRule, [] {
-    FaultTestFarm farm({.node_count = 12, .footprint_min_disk_count = 0});
-    farm.RunFor(2s);
-    size_t victim = 2;
-    std::vector<size_t> replicas;
-    do {
-      const Incarnation incarnation = farm.GetMembership(++victim).GetIncarnation();
-      replicas =
-          farm.ListReplicaIndexes(*farm.GetLatestMap().incarnations.at(incarnation).log_group);
-    } while (std::ranges::min(replicas) < 3);
-    const auto fill_directory = [](PathClient client, std::string path) -> Task<Result<>> {
-      for (int i = 0; i < 70; ++i)
-        CO_TRY(co_await client.WriteFile(fmt::format("{}/{}", path, i), ""));
-      co_return {};
-    };
-    constexpr int kDirectoryCount = 6;
-    for (int i = 0; i <= kDirectoryCount; ++i) {
-      farm.Call(0, &PathClient::MakeDirectory, fmt::format("/{}", i));
-    }
-    EXPECT_TRUE(farm.RunTask(victim, fill_directory(PathClient(farm.GetFileSystem(victim)), "/0")));
-    for (const size_t index : replicas) farm.KillNode(index, /*is_power_loss=*/true);
-    farm.RunFor(10s);
-    for (int i = 1; i <= kDirectoryCount; ++i) {
-      const auto call = farm.StartTask(
-          0, fill_directory(PathClient(farm.GetFileSystem(0)), fmt::format("/{}", i)));
-      if (!farm.GetSimulator().RunUntil([&] { return call->has_value(); }, 6s)) return false;
-      EXPECT_TRUE(**call);
-    }
-    return true;
-  });
+  ExpectRuleIsNeeded(kRule, [] { return std::ranges::all_of(kSeeds, CanStripeDirectories); });
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 #include "fs/caching/metadata_reader.h"
 
 #include "base/safety_rules.h"
+#include "cluster/protocol.h"
+#include "fs/stall_guard.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -15,7 +17,7 @@ Task<> MetadataReader::StageRanges(std::vector<BlockRange> ranges) {
 Task<> MetadataReader::PublishRanges(std::vector<BlockRange> ranges,
                                      const cluster::Membership& membership) {
   std::erase_if(ranges, [this](BlockRange range) { return !log_.HasPendingBlocks(range); });
-  co_await StageRanges(ranges);
+  if (!ranges.empty()) co_await StageAvailableRanges(ranges);
   std::vector<Task<>> waits;
   for (const BlockRange range : ranges) {
     const GroupId group = GetGroupId(range.first);
@@ -28,10 +30,30 @@ Task<> MetadataReader::PublishRanges(std::vector<BlockRange> ranges,
   if (!waits.empty()) co_await WhenAll(std::move(waits));
 }
 
+Task<> MetadataReader::StageAvailableRanges(std::vector<BlockRange>& ranges) {
+  // A slow staging still ends, because the blocks go home meanwhile.
+  constexpr int kMaxStallCount = 2;
+  const auto has_no_master = [this](BlockRange range) { return stalls_.HasNoMaster(range.first); };
+  const auto stage_ranges = [&]() -> Task<bool> {
+    co_await StageRanges(ranges);
+    co_return true;
+  };
+  for (int stall_count = 0;; stall_count = std::min(stall_count + 1, kMaxStallCount)) {
+    if (std::ranges::any_of(ranges, has_no_master) && IsRuleEnabled("stall_holds_no_pin")) {
+      // A report includes only the blocks that were durable when its master was appointed.
+      co_await log_.CollectBlocks(ranges);
+      std::erase_if(ranges, has_no_master);
+    }
+    if (co_await stalls_.Watch(stage_ranges(), stall_count)) co_return;
+  }
+}
+
+// The master may be waiting for an unavailable log. After kFenceDelay, every node with a lease has
+// its map too. An error is an answer.
 Task<> MetadataReader::WaitForMaster(BlockNumber number, Epoch primary_epoch) {
-  // An error is an answer too.
-  std::ignore = co_await locks_.Scan({.range = {number, 1}, .includes_data = false},
-                                     /*collects_from_holders=*/false);
+  co_await RunWithTimeout(locks_.Scan({.range = {number, 1}, .includes_data = false},
+                                      /*collects_from_holders=*/false),
+                          cluster::kFenceDelay);
   serving_epochs_[GetGroupId(number)] = primary_epoch;
 }
 

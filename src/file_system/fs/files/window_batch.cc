@@ -107,11 +107,13 @@ Task<Result<>> WindowBatch::StoreWindows(bool is_last_batch) {
 Task<Result<>> WindowBatch::BuildBlock(WindowWrite& window) {
   co_await YieldIfOverdue();
   ByteRanges contents;
-  if (window.is_compaction) {
-    const Result<> result = co_await ReadExtents(session_, cached_, window.kept_extents, contents);
-    // An unreadable old block must not cost the new data.
-    if (!result && !window.is_compaction_optional) co_return result;
-    window.is_compaction = result.has_value();
+  if (window.is_compaction && window.is_compaction_optional) {
+    // An old block that is unreadable or unavailable must not cost or delay the new data.
+    const std::optional<Result<>> result = co_await session_.stalls.Watch(
+        ReadExtents(session_, cached_, window.kept_extents, contents));
+    window.is_compaction = result && *result;
+  } else if (window.is_compaction) {
+    CO_TRY(co_await ReadExtents(session_, cached_, window.kept_extents, contents));
   }
   if (!window.is_compaction && ShouldOffload(window.data.GetByteCount())) {
     std::tie(window.bytes, window.checksums) =

@@ -74,7 +74,7 @@ class NameLocks {
   // Drops all pins, and waits for the blocks that LockAll was waiting for.
   Task<> WaitAfterStall();
   void UnlockAfterStall();
-  // A change to such a bucket would keep its directory's lock from being released.
+  // Changes to such buckets cannot go home, so they would fill the log's memory.
   bool HasUnavailableBucket() const;
   // LockInodeBlock, which records `awaited_inode_`.
   Task<Result<LockedInode>> LockAwaitedInode(lock::LockRequest request);
