@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/safety_rules.h"
+#include "cluster/cluster_scale.h"
 #include "cluster/map/domain_numbering.h"
 
 namespace wutong::cluster {
@@ -110,6 +111,18 @@ bool IsMergeTarget(const GroupRecord& group, DiskId disk, Epoch merge_epoch) {
          group.merge_epoch == merge_epoch;
 }
 
+// Each client that uses a group writes its blocks home and reports to the group's new lock master,
+// over a connection that a returning node lacks. So in a large cluster, a node gets its groups back
+// one at a time. Their ids are consecutive.
+bool MayReturnMaster(const ClusterMap& map, GroupId group) {
+  constexpr size_t kMinNodeCount = 40;
+  constexpr size_t kNodeCountPerTick = 200;
+  const size_t node_count = ScaleNodeCount(map.nodes.size());
+  const uint64_t turn = map.tick / (1 + (node_count / kNodeCountPerTick));
+  return node_count < kMinNodeCount || turn % kHomeGroupCount == group % kHomeGroupCount ||
+         !IsRuleEnabled("masters_return_in_turn");
+}
+
 class WriteSetPlanner {
  public:
   WriteSetPlanner(ClusterMap& map, const PlacementInputs& inputs)
@@ -133,7 +146,7 @@ class WriteSetPlanner {
     AddSubstitutes(id);
     group.lacks_second_domain = group.SpansTwoNodes() && !HasIndependentReplicas(group);
 
-    SelectPrimary(group);
+    SelectPrimary(id);
     if (group.IsWritable() && group.CountCompleteReplicas() == group.write_set.size()) {
       RecordAbsentMembers(id);
       RemoveUnneededPastSets(id);
@@ -177,7 +190,8 @@ class WriteSetPlanner {
 
  private:
   // Prefers a node that is not slow, then the home node, and then the present primary.
-  void SelectPrimary(GroupRecord& group) const {
+  void SelectPrimary(GroupId id) const {
+    GroupRecord& group = map_.groups[id];
     const auto is_slow = [this](const Replica& replica) {
       return slow_nodes_.contains(replica.node);
     };
@@ -185,8 +199,12 @@ class WriteSetPlanner {
     const auto primary = std::ranges::min_element(group.write_set, {}, [&](const Replica& replica) {
       return std::tuple(!replica.is_complete, is_slow(replica), replica.node != group.home_node);
     });
-    if (primary != group.write_set.end() &&
-        (primary->node == group.home_node || group.has_slow_replica) && primary->is_complete) {
+    if (primary == group.write_set.end() || !primary->is_complete ||
+        (primary->node != group.home_node && !group.has_slow_replica)) {
+      return;
+    }
+    const Replica* present = group.FindPrimaryReplica();
+    if (present == &*primary || is_slow(*present) || MayReturnMaster(map_, id)) {
       std::rotate(group.write_set.begin(), primary, primary + 1);
     }
   }
