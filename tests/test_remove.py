@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from local_cluster import WUTONG, run_on_terminal, run_wutong
+from local_cluster import WUTONG, run_on_terminal, run_wutong, wait_until
 from posix_support import NOBODY, requires_root, run_as_user
 
 BATCH_SIZE = 16000
@@ -306,3 +306,31 @@ def test_tree_may_be_deeper_than_soft_descriptor_limit(tmp_path):
     subprocess.run([WUTONG, "rm", "-r", tmp_path / "d"], check=True, timeout=60,
                    preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, limits))
     assert os.listdir(tmp_path) == []
+
+
+def test_regions_that_a_peer_uses_survive_batch_and_rename(cluster):
+    user_directory, directory = (mount / "environment" for mount in cluster.mounts[:2])
+    create_files(user_directory, 20)
+    region_names = [f"__db.00{number}" for number in range(1, 7)]
+    for name in region_names:
+        (user_directory / name).write_bytes(b"region")
+    other_path = cluster.mounts[1] / "other"
+    other_path.touch()
+    with open(user_directory / "__db.001", "r+b"):
+        (directory / "frame.0").unlink()
+        assert unlink_batch(directory, ["frame.1", *region_names]) == 1
+        assert "No locks available" in run_wutong("rm", "-r", directory, check=False).stderr
+        assert sorted(os.listdir(directory)) == region_names
+        for source, target in [(directory / "__db.001", directory / "old"),
+                               (directory / "__db.002", directory / "__db.003"),
+                               (other_path, directory / "__db.001")]:
+            with pytest.raises(OSError) as error:
+                source.rename(target)
+            assert error.value.errno == errno.ENOLCK
+    # The peer's RELEASE follows its close.
+    wait_until(lambda: subprocess.run(["mv", directory / "__db.001", directory / "old"],
+                                      stderr=subprocess.DEVNULL).returncode == 0)
+    other_path.rename(directory / "__db.001")
+    (directory / "__db.002").rename(directory / "__db.003")
+    run_wutong("rm", "-r", directory)
+    assert os.listdir(cluster.mounts[0]) == []

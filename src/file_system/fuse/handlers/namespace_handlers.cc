@@ -142,9 +142,10 @@ Task<> UnlockEnvironment(HandlerContext& context, fs::HandleId handle) {
 
 // Berkeley DB's recovery replaces the regions even if it cannot open them. Their new inodes would
 // exclude no peer. Returns the handle to pass to UnlockEnvironment after the removal of the region
-// `name`, unless the directory has no first region.
+// `name` of `directory`, unless that has no first region.
 Task<Result<std::optional<fs::HandleId>>> LockEnvironment(HandlerContext& context, Request& request,
-                                                          std::string name) {
+                                                          fs::InodeNumber directory,
+                                                          std::string name, bool must_exist) {
   fs::FileSystem& file_system = context.file_system;
   const std::string first_name(SharedMemoryFiles::kFirstRegionName);
   fs::Attributes region;
@@ -152,11 +153,11 @@ Task<Result<std::optional<fs::HandleId>>> LockEnvironment(HandlerContext& contex
   // A peer's removal must not count as a use, so removals first wait for each other.
   for (;;) {
     const fs::InodeNumber locked_inode = region.inode;
-    const Result<fs::Entry> entry = co_await file_system.Lookup(request.inode, first_name);
+    const Result<fs::Entry> entry = co_await file_system.Lookup(directory, first_name);
     if (handle != 0 && entry && entry->attributes.inode == locked_inode) break;
     if (handle != 0) co_await UnlockEnvironment(context, std::exchange(handle, 0));
     region = CO_TRY(entry).attributes;
-    if (region.inode == 0 && name == first_name) co_return MakePosixError(ENOENT);
+    if (region.inode == 0 && name == first_name && must_exist) co_return MakePosixError(ENOENT);
     if (region.inode == 0 || !S_ISREG(region.status.mode)) co_return std::nullopt;
     handle = CO_TRY(co_await file_system.Open(region.inode, {})).handle;
     constexpr uint64_t kOffset =
@@ -184,6 +185,36 @@ Task<Result<std::optional<fs::HandleId>>> LockEnvironment(HandlerContext& contex
       name, file_system.DescribePath(region.inode), DescribeError(result.error()));
   co_await UnlockEnvironment(context, handle);
   co_return MakePosixError(ENOLCK);
+}
+
+Task<> UnlockEnvironments(HandlerContext& context, std::vector<fs::HandleId> handles) {
+  for (const fs::HandleId handle : handles) co_await UnlockEnvironment(context, handle);
+}
+
+// LockEnvironment for each directory in which `rename` moves or replaces a region. The order of the
+// directories' numbers prevents a deadlock with the opposite rename.
+Task<Result<std::vector<fs::HandleId>>> LockEnvironments(HandlerContext& context, Request& request,
+                                                         const fs::RenameRequest& rename) {
+  std::map<fs::InodeNumber, std::string> region_names;  // By directory.
+  for (const auto& [directory, name] : {std::pair(rename.source_parent, rename.source_name),
+                                        std::pair(rename.target_parent, rename.target_name)}) {
+    if (SharedMemoryFiles::IsAnyRegionName(name) &&
+        (!region_names.contains(directory) || SharedMemoryFiles::IsRegionName(name))) {
+      region_names[directory] = name;
+    }
+  }
+  std::vector<fs::HandleId> handles;
+  for (const auto& [directory, name] : region_names) {
+    const Result<std::optional<fs::HandleId>> handle =
+        co_await LockEnvironment(context, request, directory, name,
+                                 directory == rename.source_parent && name == rename.source_name);
+    if (!handle) {
+      co_await UnlockEnvironments(context, std::move(handles));
+      co_return std::unexpected(handle.error());
+    }
+    if (*handle) handles.push_back(**handle);
+  }
+  co_return handles;
 }
 
 void ExpireName(HandlerContext& context, const EntryKey& key) {
@@ -481,7 +512,8 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolde
   co_await admission.AppendGuardedWrites();
   std::optional<fs::HandleId> region_handle;
   if (is_unlink && SharedMemoryFiles::IsAnyRegionName(key.name)) {
-    region_handle = CO_TRY(co_await LockEnvironment(context, request, key.name));
+    region_handle = CO_TRY(
+        co_await LockEnvironment(context, request, request.inode, key.name, /*must_exist=*/true));
   }
   const Result<fs::InodeNumber> inode = co_await expected.RunChange([&] {
     return is_unlink
@@ -554,8 +586,11 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
   RemovalAdmission admission(context.file_system, holders.GetNames(), request.status,
                              DescribeRemoval(context, request, source, named_nodes, target_nodes));
   co_await admission.AppendGuardedWrites();
+  const std::vector<fs::HandleId> region_handles =
+      CO_TRY(co_await LockEnvironments(context, request, rename));
   const Result<fs::RenameOutcome> result = co_await expected.RunChange(
       [&] { return context.file_system.Rename(rename, &request.status); });
+  if (!result) co_await UnlockEnvironments(context, region_handles);
   if (!result && GetPosixErrno(result.error()) == ENOENT && !target_nodes.empty() && may_retry) {
     // After ENOENT, Linux 6.12 drops both entries, and detaches the mounts on the one that
     // exists. The retry fails in a lookup instead.
@@ -616,6 +651,7 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
     RecordLostLink(context, request, outcome.other_inode, target_nodes);
   }
   request.SendReply();
+  co_await UnlockEnvironments(context, region_handles);
   co_return Result<>{};
 }
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "fuse/file_locks/removal_admission.h"
+#include "fuse/file_locks/shared_memory_files.h"
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/unlink_batch.h"
 
@@ -45,6 +46,8 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request, LockHolders& ho
   const fs::InodeNumber directory = request.inode;
   std::vector<std::string> names = CO_TRY(ParseNames(request.arguments));
   if (!ConsumeAuthorization(request.header)) co_return MakePosixError(EPERM);
+  // Only an UNLINK checks that no peer uses the region. The reply's count makes the caller send it.
+  std::erase_if(names, SharedMemoryFiles::IsAnyRegionName);
   const fs::Attributes attributes = CO_TRY(co_await context_.file_system.GetAttributes(directory));
   if ((attributes.status.mode & S_ISVTX) != 0) co_return MakePosixError(EPERM);
 
