@@ -159,13 +159,10 @@ def test_paused_node_resumes_after_its_deletion(machines, is_ephemeral):
     verify_files(b.mount, files)
     os.kill(pid, signal.SIGCONT)
 
-    if is_ephemeral:
-        call = subprocess.run(["mkdir", d.mount / "shot"], capture_output=True, timeout=60)
-        assert b"not connected" in call.stderr
-        wait_until(lambda: not is_process_running(pid))
-        assert "wutong node rekey" in (d.directory / "run/log").read_text()
-    else:
-        wait_until(lambda: "wutong node rekey" in d.run_command("status", check=False).stdout)
+    call = subprocess.run(["mkdir", d.mount / "shot"], capture_output=True, timeout=60)
+    assert b"not connected" in call.stderr
+    wait_until(lambda: not is_process_running(pid))
+    assert "wutong node rekey" in (d.directory / "run/log").read_text()
 
 
 @requires_release(RELEASE_0_2_1)

@@ -165,8 +165,9 @@ Task<> KeyService::PollControllers() {
   bool has_joined = false;
   for (int refused_poll_count = 0;; co_await Sleep(kPollInterval)) {
     keys_.ExpireSharedKey();
-    if (options_.is_member()) {
-      has_joined = true;
+    const bool is_member = options_.is_member();
+    has_joined |= is_member;
+    if (is_member && !keys_.HasRevocationProof()) {
       refused_poll_count = 0;
       continue;
     }
@@ -179,19 +180,20 @@ Task<> KeyService::PollControllers() {
                           : FetchKeyring(controller, keys_.GetKeyring().version));
     }
     const std::vector<Result<>> results = co_await WhenAll(std::move(polls));
-    // A refusal is not authenticated, so it must not end a permanent node whose mount is in use.
-    // Whoever can forge those of an ephemeral node can also cut it off until it is deleted.
+    if (std::ranges::any_of(results, &Result<>::has_value)) keys_.SetRevocationProof(false);
+    // Without a proof, refusals may be forged, and must not end a permanent node whose mount is in
+    // use. Whoever can forge those of an ephemeral node can also cut it off until it is deleted.
     const bool is_refused =
-        has_joined ? options_.is_ephemeral && IsKeyRevoked(results)
+        has_joined ? (options_.is_ephemeral || keys_.HasRevocationProof()) && IsKeyRevoked(results)
                    : !results.empty() && std::ranges::all_of(results, IsPermanentRefusal);
     refused_poll_count = is_refused ? refused_poll_count + 1 : 0;
     if (refused_poll_count < kMaxRefusedPollCount) continue;
     Error refusal = results.front().error();
     if (has_joined) {
       refusal.message = fmt::format(
-          "the controllers have deleted ephemeral node {:?} while it was paused or cut off; to add "
+          "the controllers have {} node {:?} while it was paused or cut off; to add "
           "it again, run 'wutong node rekey'",
-          options_.name);
+          options_.is_ephemeral ? "deleted ephemeral" : "removed", options_.name);
     } else if (rpc::GetRefusal(refusal) == rpc::Refusal::kUnknownKey) {
       refusal.message = fmt::format(
           "the controllers refuse the key of node {:?}, which was revoked or never registered; to "

@@ -19,7 +19,7 @@ struct KeyServiceOptions {
   // Gets the controllers' etcd keys after each change of the keyring.
   std::function<void(std::set<std::string>)> on_etcd_keys;
   // Called if, before the node's first join, every other controller refuses its key or its wire
-  // versions. Also called if the controllers have deleted this ephemeral node.
+  // versions. Also called if the controllers have removed or deleted this node.
   std::function<void(Error)> on_refusal;
 };
 

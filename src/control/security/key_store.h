@@ -29,6 +29,10 @@ class KeyStore final : public cluster::LocalKeyring {
   // Deletes the shared key if it has expired.
   void ExpireSharedKey();
 
+  // Whether a controller has proven that a later keyring than this one lacks the node's own key.
+  bool HasRevocationProof() const { return has_revocation_proof_; }
+  void SetRevocationProof(bool has_proof) { has_revocation_proof_ = has_proof; }
+
   const Credentials& GetCredentials() const { return credentials_; }
   Result<std::string> ComputeSharedSecret(std::string_view peer_link_key) const {
     return link_key_.ComputeSharedSecret(peer_link_key);
@@ -58,6 +62,7 @@ class KeyStore final : public cluster::LocalKeyring {
   std::optional<Address> moved_controller_;
   uint64_t committed_version_ = 0;
   uint64_t change_count_ = 0;
+  bool has_revocation_proof_ = false;
   Condition changed_;
 };
 

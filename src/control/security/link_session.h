@@ -30,9 +30,15 @@ struct ClientMessage {
 };
 
 struct ServerMessage {
+  static constexpr size_t kBaseFieldCount = 3;
+
   std::string link_key;
   bool requires_encryption = true;
   std::string tls_flight;
+  // From a controller that refuses a node's key: its keyring version, and a MAC of that and of the
+  // client's message, which only the two of them can compute.
+  uint64_t keyring_version = 0;
+  std::string refusal_proof;
 };
 
 // Encrypts the connection if either side requires it.

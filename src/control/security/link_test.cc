@@ -7,6 +7,7 @@
 #include "rpc/wire_format.h"
 #include "runtime/combinators.h"
 #include "security/cluster_client.h"
+#include "security/link_session.h"
 #include "security/messages.h"
 #include "security/secret_authenticator.h"
 #include "sim_runtime/simulator.h"
@@ -222,6 +223,46 @@ TEST_F(LinkTest, OnlyALaterKeyringReportsAnEphemeralKeyAsRevoked) {
   EXPECT_EQ(rpc::GetRefusal(Call(kSpareIndex, 0).error()), rpc::Refusal::kInvalidHandshake);
   RevokeKey(kSpareIndex, 0);
   EXPECT_EQ(rpc::GetRefusal(Call(kSpareIndex, 0).error()), rpc::Refusal::kUnknownKey);
+}
+
+TEST_F(LinkTest, OnlyAControllerWithALaterKeyringProvesARevocation) {
+  const KeyStore& keys = nodes_[3]->keys;
+  RevokeKey(3, 2);
+  EXPECT_FALSE(Call(3, 2));
+  EXPECT_FALSE(keys.HasRevocationProof());
+
+  cluster::Keyring earlier_keyring = keys_.keyring;
+  earlier_keyring.records.erase("3");
+  nodes_[1]->keys.ReplaceKeyring(earlier_keyring);
+  EXPECT_EQ(rpc::GetRefusal(Call(3, 1).error()), rpc::Refusal::kUnknownKey);
+  EXPECT_FALSE(keys.HasRevocationProof());
+
+  RevokeKey(3, 0);
+  EXPECT_FALSE(Call(3, 0));
+  EXPECT_TRUE(keys.HasRevocationProof());
+}
+
+TEST_F(LinkTest, ReplayedOrAlteredRefusalProvesNoRevocation) {
+  RevokeKey(3, 0);
+  const auto exchange_messages = [&](const std::function<void(ServerMessage&)>& edit_answer) {
+    const auto client = nodes_[3]->authenticator->CreateClientSession(GetAddress(0));
+    std::string request;
+    std::string answer;
+    EXPECT_TRUE(client->ProcessMessage({}, request));
+    EXPECT_FALSE(nodes_[0]
+                     ->authenticator->CreateServerSession(GetAddress(0))
+                     ->ProcessMessage(request, answer));
+    ServerMessage message = Decode<ServerMessage>(Buffer::CopyFrom(answer)).value();
+    edit_answer(message);
+    nodes_[3]->keys.SetRevocationProof(false);
+    std::ignore = client->ProcessMessage(Encode(message).GetView(), request);
+    return nodes_[3]->keys.HasRevocationProof();
+  };
+  ServerMessage earlier_message;
+  EXPECT_TRUE(exchange_messages([&](ServerMessage& message) { earlier_message = message; }));
+  EXPECT_FALSE(exchange_messages([&](ServerMessage& message) { message = earlier_message; }));
+  EXPECT_FALSE(exchange_messages([](ServerMessage& message) { ++message.keyring_version; }));
+  EXPECT_FALSE(exchange_messages([](ServerMessage& message) { message.refusal_proof.clear(); }));
 }
 
 TEST_F(LinkTest, SendsNoRequestToRevokedNodeOnOpenConnection) {

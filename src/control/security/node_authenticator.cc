@@ -1,5 +1,7 @@
 #include "security/node_authenticator.h"
 
+#include <openssl/crypto.h>
+
 #include "host/secrets.h"
 #include "rpc/refusal.h"
 #include "security/link_session.h"
@@ -39,6 +41,13 @@ Result<std::string> DeriveLinkSecret(const KeyStore& keys, std::string_view peer
                                      const NodeClaim& claim) {
   return host::DeriveSecret(TRY(keys.ComputeSharedSecret(peer_key)),
                             "link " + claim.client_key + claim.server_key + claim.server_address);
+}
+
+// `client_message` has the random number of a TLS flight, so that a proof cannot be replayed.
+Result<std::string> ComputeRefusalProof(const KeyStore& keys, std::string_view peer_key,
+                                        std::string_view client_message, uint64_t keyring_version) {
+  return host::DeriveSecret(TRY(keys.ComputeSharedSecret(peer_key)),
+                            fmt::format("refusal {} {}", keyring_version, client_message));
 }
 
 Result<PeerRole> GetNodeRole(const KeyStore& keys, std::string_view link_key) {
@@ -113,11 +122,25 @@ class ClientSession final : public NodeSession {
       claim.ephemeral_keyring_version = GetKeys().GetKeyring().version;
     }
     std::string secret = TRY(DeriveLinkSecret(GetKeys(), server_key_, claim));
-    return StartClient(claim, std::move(secret));
+    first_message_ = TRY(StartClient(claim, std::move(secret)));
+    return first_message_;
+  }
+
+  bool IsRevocationProven(const ServerMessage& server, std::string_view first_message) const {
+    if (server.keyring_version <= GetKeys().GetKeyring().version ||
+        GetNodeRole(GetKeys(), server.link_key) != PeerRole::kController) {
+      return false;
+    }
+    const Result<std::string> proof =
+        ComputeRefusalProof(GetKeys(), server.link_key, first_message, server.keyring_version);
+    return proof && proof->size() == server.refusal_proof.size() &&
+           CRYPTO_memcmp(proof->data(), server.refusal_proof.data(), proof->size()) == 0;
   }
 
   Result<std::string> AnswerServer(std::string_view peer_message) {
     const ServerMessage server = TRY(Decode<ServerMessage>(Buffer::CopyFrom(peer_message)));
+    if (IsRevocationProven(server, std::exchange(first_message_, {})))
+      GetKeys().SetRevocationProof(true);
     if (server.link_key == server_key_ && IsServerKeyAccepted()) return FinishClient(server);
     // The keyring comes from the controllers, so it cannot tell where they have moved.
     if (GetNodeRole(GetKeys(), server.link_key) == PeerRole::kController) {
@@ -141,6 +164,7 @@ class ClientSession final : public NodeSession {
   Address address_;
   MovedControllers& moved_controllers_;
   std::string server_key_;
+  std::string first_message_;  // Until the server's answer.
 };
 
 class ServerSession final : public NodeSession {
@@ -152,6 +176,9 @@ class ServerSession final : public NodeSession {
     if (IsStarted()) return FinishServer(peer_message);
     ServerMessage server{GetKeys().GetOwnLinkKey()};
     Result<> result = AnswerClient(peer_message, server);
+    if (!result && rpc::GetRefusal(result.error()) == rpc::Refusal::kUnknownKey) {
+      AddRefusalProof(peer_message, server);
+    }
     next_message = Encode(server).GetView();
     return result;
   }
@@ -167,6 +194,16 @@ class ServerSession final : public NodeSession {
     const ClientMessage client = TRY(Decode<ClientMessage>(Buffer::CopyFrom(peer_message)));
     claim_ = client.claim;
     return StartServer(client, TRY(DeriveSecret()), server);
+  }
+
+  void AddRefusalProof(std::string_view client_message, ServerMessage& server) const {
+    const auto* claim = std::get_if<NodeClaim>(&claim_);
+    if (claim == nullptr || GetNodeRole(GetKeys(), server.link_key) != PeerRole::kController)
+      return;
+    server.keyring_version = GetKeys().GetKeyring().version;
+    server.refusal_proof =
+        ComputeRefusalProof(GetKeys(), claim->client_key, client_message, server.keyring_version)
+            .value_or("");
   }
 
   Result<std::string> DeriveSecret() const {
