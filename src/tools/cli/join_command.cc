@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "cli/key_registration.h"
 #include "cli/machine_setup.h"
@@ -54,11 +55,22 @@ Result<config::NodeConfig> MakeDefaultConfig(const MachineArguments& arguments,
   return config;
 }
 
+// A new cluster has feature level 0 until its first node joins, just after its controller's start.
+Result<cluster::ClusterStatus> QueryStatusAfterFirstJoin(security::TokenClient& client) {
+  constexpr int kMaxAttemptCount = 50;
+  for (int attempt_count = 1;; ++attempt_count) {
+    cluster::ClusterStatus status = TRY(client.QueryStatus());
+    if (!status.nodes.empty() || status.feature_level > 0 || attempt_count == kMaxAttemptCount)
+      return status;
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 Result<> ConfigureMachine(const MachineArguments& arguments, const std::string& token_argument,
                           bool is_ephemeral) {
   const security::JoinToken token = TRY(ReadJoinToken(token_argument));
   security::TokenClient client(token);
-  const cluster::ClusterStatus status = TRY(client.QueryStatus());
+  const cluster::ClusterStatus status = TRY(QueryStatusAfterFirstJoin(client));
   config::NodeConfig defaults = TRY(MakeDefaultConfig(arguments, token, status));
   defaults.is_ephemeral = is_ephemeral;
   defaults.has_disk = !is_ephemeral;
