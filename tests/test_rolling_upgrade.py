@@ -49,6 +49,7 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch
             replace_program(index, new_program)
         assert cluster.get_status()["feature_level"] == initial_level
         assert "UPGRADE_INCOMPLETE" in str(cluster.get_status()["warnings"])
+        assert cluster.get_status()["health"] != "ok"
         replace_program(3, new_program, "kill")
     assert load.check_results(), load.failure_summary
     assert cluster.get_status()["feature_level"] == new_level

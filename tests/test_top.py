@@ -43,6 +43,21 @@ def test_top_names_node_user_process_and_directory_of_a_writer(cluster):
     assert run_wutong("top", cluster.mounts[0], "--by", "rack", check=False).returncode != 0
 
 
+def test_top_names_directory_of_a_reader(cluster):
+    (cluster.mounts[0] / "textures").mkdir()
+    (cluster.mounts[0] / "textures/bark").write_bytes(bytes(1 << 16))
+    # The file stays open, so only its reads show the directory.
+    with open(cluster.mounts[1] / "textures/bark", "rb", buffering=0) as file:
+        def list_directories_after_read():
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            os.pread(file.fileno(), 1 << 16, 0)
+            top = json.loads(run_wutong("top", cluster.mounts[0], "--json").stdout)
+            return [directory["path"] for directory in top["directories"]]
+
+        list_directories_after_read()  # The first query discards the counts of the set-up.
+        wait_until(lambda: list_directories_after_read() == ["/textures"])
+
+
 def test_full_cluster_is_degraded_until_files_are_deleted(create_cluster):
     cluster = create_cluster(2, disk_size="64M")
     path = cluster.mounts[0] / "filler"

@@ -79,6 +79,7 @@ def test_page_follows_real_cluster_and_keeps_names_as_text(cluster, browser):
     addresses = ["%s:%d" % cluster.get_address(index) for index in (0, 2)]
     wait_until(lambda: all(address in get_texts(browser, "#warnings .secondary")[0]
                            for address in addresses))
+    wait_until(lambda: "no answer from node" in get_texts(browser, "#warnings li")[0])
     assert get_texts(browser, "#legend > span")[0].endswith("3 in an unknown state")
     cluster.kill_nodes(1)
     wait_until(lambda: get_texts(browser, "#health") == ["this node does not answer"])
@@ -257,3 +258,38 @@ def test_unknown_ancestor_is_shown_by_its_st_ino(cluster, browser):
         browser.get(run_wutong("web", cluster.mounts[0]).stdout.strip())
         wait_until(lambda: expected_paths & set(get_texts(browser, ".path")))
     os.close(descriptor)
+
+
+def test_maintenance_and_failed_disk_have_their_own_states(browser, monkeypatch):
+    def edit_overview(overview):
+        nodes = overview["status"]["nodes"]
+        nodes[200].update(state="down", is_in_maintenance=True)
+        nodes[17]["disks"].append(
+            {"path": "/dev/sdb", "state": "failed", "capacity_bytes": 100, "used_bytes": 99})
+
+    edit_overviews(monkeypatch, edit_overview)
+    with open_synthetic_page(browser):
+        assert get_texts(browser, "#map .down") == ["×"] * 4
+        assert get_texts(browser, "#map .maintenance") == ["M"]
+        assert get_texts(browser, "#nodes .secondary") == [
+            "2 of 3 controllers up; in maintenance: render200"]
+        assert get_texts(browser, "#map .faulty") == ["B"]
+        assert get_texts(browser, "#capacity .secondary")[0].endswith("fullest disk is at 89%")
+        browser.find_element("id", "filter").send_keys("render017")
+        assert "up, disk /dev/sdb failed" in get_texts(browser, "#node-detail")[0]
+
+
+def test_path_of_exceeded_quota_needs_the_key(cluster):
+    directory = cluster.mounts[0] / "secret-show"
+    directory.mkdir()
+    for index in range(3):
+        (directory / str(index)).touch()
+    run_wutong("quota", "set", directory, "--files", 1)
+    url, key = run_wutong("web", cluster.mounts[0]).stdout.strip().split("#key=")
+    wait_until(lambda: "secret-show" in send_request(url, "/api/overview", "GET",
+                                                     {"Authorization": f"Bearer {key}"})[1])
+    overview = send_request(url, "/api/overview")[1]
+    assert "secret-show" not in overview
+    details = {warning["code"]: warning["detail"]
+               for warning in json.loads(overview)["status"]["warnings"]}
+    assert details["QUOTA_EXCEEDED"].endswith(f'"inode {directory.stat().st_ino}"')

@@ -15,7 +15,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Some data has fewer replicas than configured"
+          summary: "Some data has fewer replicas than configured, or an upgrade is incomplete"
           description: "Run 'wutong status' for the cause and the resync progress."
       - alert: WutongNodeDown
         expr: max by (node) (wutong_cluster_node_up) == 0

@@ -103,10 +103,12 @@ void RequestStatistics::RecordCaller(const Request& request, uint32_t thread_id)
     load.read_bytes += arguments.ReadStruct<fuse_read_in>().size;
   } else if (request.header.opcode == FUSE_WRITE) {
     load.written_bytes += arguments.ReadStruct<fuse_write_in>().size;
-    if (file_write_counts.size() < kMaxSampledCount) file_write_counts.try_emplace(request.inode);
-    if (const auto file = file_write_counts.find(request.inode); file != file_write_counts.end()) {
-      ++file->second;
-    }
+  } else {
+    return;
+  }
+  if (file_io_counts.size() < kMaxSampledCount) file_io_counts.try_emplace(request.inode);
+  if (const auto file = file_io_counts.find(request.inode); file != file_io_counts.end()) {
+    ++file->second;
   }
 }
 

@@ -86,7 +86,7 @@ struct RequestStatistics {
   TopInodeSketch directories;    // Of the requests that read or change a directory's entries.
   TimePoint sampling_end;
   CallerLoads callers;
-  std::map<fs::InodeNumber, uint64_t> file_write_counts;
+  std::map<fs::InodeNumber, uint64_t> file_io_counts;  // READ and WRITE requests.
 };
 
 }  // namespace wutong::fuse

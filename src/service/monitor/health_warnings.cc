@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <ctime>
 #include <set>
 
 #include "cluster/controller/slow_node_detector.h"
 #include "cluster/link_state.h"
 #include "monitor/quota_warnings.h"
+#include "monitor/snapshot_warnings.h"
 #include "monitor/storage_warnings.h"
 
 namespace wutong::monitor {
@@ -33,6 +35,17 @@ Names SelectNodes(const cluster::ClusterStatus& status, const auto& predicate) {
 }
 
 bool IsDown(const cluster::NodeStatus& node) { return node.record.incarnation == 0; }
+
+// Whether some node that `is_relevant` accepts is down, and each of those is in maintenance.
+bool IsOutagePlanned(const cluster::ClusterStatus& status, const auto& is_relevant) {
+  bool is_planned = false;
+  for (const cluster::NodeStatus& node : status.nodes) {
+    if (!IsDown(node) || !is_relevant(node)) continue;
+    if (!node.record.IsInMaintenance()) return false;
+    is_planned = true;
+  }
+  return is_planned;
+}
 
 HealthWarning DescribeUnavailableGroups(const cluster::ClusterStatus& status,
                                         const cluster::ClusterMap* map) {
@@ -138,19 +151,29 @@ void AddMapWarnings(const cluster::ClusterStatus& status, std::vector<HealthWarn
   }
 }
 
-void AddUpgradeWarnings(const cluster::ClusterStatus& status,
-                        std::vector<HealthWarning>& warnings) {
+uint32_t GetHighestFeatureLevel(const cluster::ClusterStatus& status) {
   uint32_t highest_level = 0;
   for (const cluster::NodeStatus& node : status.nodes) {
     highest_level = std::max(highest_level, node.record.max_feature_level);
   }
-  const Names names = SelectNodes(status, [&](const cluster::NodeStatus& node) {
+  return highest_level;
+}
+
+Names SelectOutdatedNodes(const cluster::ClusterStatus& status) {
+  const uint32_t highest_level = GetHighestFeatureLevel(status);
+  return SelectNodes(status, [&](const cluster::NodeStatus& node) {
     return node.record.max_feature_level < highest_level;
   });
+}
+
+void AddUpgradeWarnings(const cluster::ClusterStatus& status,
+                        std::vector<HealthWarning>& warnings) {
+  const Names names = SelectOutdatedNodes(status);
   if (names.empty()) return;
   const std::string effect =
-      status.feature_level < highest_level
-          ? fmt::format("disables the fixes of feature level {} on every node", highest_level)
+      IsFeatureLevelHeldBack(status)
+          ? fmt::format("disables the fixes of feature level {} on every node",
+                        GetHighestFeatureLevel(status))
           : "the cluster now refuses";
   warnings.push_back({"UPGRADE_INCOMPLETE", false,
                       fmt::format("earlier release, which {}: {}", effect, DescribeNodes(names)),
@@ -171,6 +194,11 @@ void AddKeyWarnings(const cluster::ClusterStatus& status, std::vector<HealthWarn
 }
 
 }  // namespace
+
+bool IsFeatureLevelHeldBack(const cluster::ClusterStatus& status) {
+  return status.feature_level < GetHighestFeatureLevel(status) &&
+         !SelectOutdatedNodes(status).empty();
+}
 
 std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& status,
                                               const cluster::ClusterMap* map) {
@@ -214,9 +242,15 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
         return !IsDown(node) && cluster::IsImpaired(node.record);
       });
   if (auto warning = DescribeSlowNodes(status)) warnings.push_back(*std::move(warning));
+  const auto is_controller = [](const cluster::NodeStatus& node) {
+    return node.record.is_controller;
+  };
   warn_about_nodes(
       "CONTROLLER_DOWN", "controller down",
-      "start or replace it: the cluster stops without a majority of its controllers",
+      fmt::format("{}: the cluster stops without a majority of its controllers",
+                  IsOutagePlanned(status, is_controller)
+                      ? "stop no other controller during its maintenance"
+                      : "start or replace it"),
       [](const cluster::NodeStatus& node) { return node.record.is_controller && IsDown(node); });
   if (cluster::IsVoterMissing(status)) {
     warn_about_nodes("CONTROLLER_NOT_VOTING", "etcd member not voting",
@@ -229,12 +263,16 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
   }
   if (auto warning = CheckMajorityMargin(status)) warnings.push_back(*std::move(warning));
   if (status.degraded_group_count > 0) {
+    const auto has_disk = [](const cluster::NodeStatus& node) { return !node.disks.empty(); };
     warnings.push_back(
         {"GROUPS_DEGRADED", false,
          fmt::format("{} of {} groups have fewer than {} complete replicas",
                      status.degraded_group_count, status.group_count, status.replica_count),
-         "start the nodes that are down, or wait: a failed disk is repaired at once, and a node "
-         "that is down after backfill_delay_seconds"});
+         IsOutagePlanned(status, has_disk) ? "wait: a node in maintenance catches up when it "
+                                             "returns, and a failed disk is repaired at once"
+                                           : "start the nodes that are down, or wait: a failed "
+                                             "disk is repaired at once, and a node "
+                                             "that is down after backfill_delay_seconds"});
   }
   warn_about_nodes("RECOVERY_PENDING", "log not yet replayed",
                    "the files that it had locked wait; if this lasts, make all groups available, "
@@ -246,6 +284,10 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
                    });
   std::ranges::move(ListStorageWarnings(status), std::back_inserter(warnings));
   std::ranges::move(ListQuotaWarnings(status.quotas), std::back_inserter(warnings));
+  if (map != nullptr) {
+    std::ranges::move(ListSnapshotWarnings(map->snapshots, std::time(nullptr)),
+                      std::back_inserter(warnings));
+  }
   AddUpgradeWarnings(status, warnings);
   AddKeyWarnings(status, warnings);
   return warnings;

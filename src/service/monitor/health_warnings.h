@@ -17,8 +17,11 @@ struct HealthWarning {
   std::string remedy;
 };
 
+// Whether a node of an earlier release disables the fixes of the others' feature level.
+bool IsFeatureLevelHeldBack(const cluster::ClusterStatus& status);
+
 // Returns the critical warnings first. `map` is the caller's own, which may be older than `status`
-// or null; it only adds the names of the nodes that unavailable groups need.
+// or null; it only adds the names of the nodes that unavailable groups need, and overdue snapshots.
 std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& status,
                                               const cluster::ClusterMap* map);
 // For a status query that failed with `error`.

@@ -4,6 +4,8 @@
 #include "monitor/activity.h"
 #include "monitor/health_warnings.h"
 #include "monitor/json.h"
+#include "monitor/snapshot_warnings.h"
+#include "monitor/storage_warnings.h"
 #include "monitor/web_service.h"
 
 namespace wutong::monitor {
@@ -89,6 +91,59 @@ TEST(HealthWarningsTest, ShareOfUnavailableGroupsHasNoExponent) {
     status.unavailable_groups.resize(count);
     EXPECT_THAT(ListHealthWarnings(status, nullptr)[0].detail, HasSubstr(expected));
   }
+}
+
+TEST(HealthWarningsTest, NodeThatHoldsFeatureLevelBackDegradesHealth) {
+  cluster::ClusterStatus status = MakeHealthyStatus(3);
+  for (cluster::NodeStatus& node : status.nodes) node.record.max_feature_level = 3;
+  status.feature_level = 3;
+  EXPECT_EQ(ComputeOverallHealth(status), cluster::ClusterHealth::kOk);
+  status.nodes[0].record.max_feature_level = 4;
+  EXPECT_EQ(ComputeOverallHealth(status), cluster::ClusterHealth::kDegraded);
+  status.feature_level = 4;  // The other nodes are now refused.
+  EXPECT_EQ(ComputeOverallHealth(status), cluster::ClusterHealth::kOk);
+}
+
+TEST(HealthWarningsTest, NoRemedyStartsANodeInMaintenance) {
+  cluster::ClusterStatus status = MakeHealthyStatus(4);
+  status.nodes[0].record.incarnation = 0;
+  status.nodes[0].record.is_controller = true;
+  status.nodes[0].record.maintenance_end_tick = 1;
+  status.degraded_group_count = 3;
+  const auto count_start_remedies = [&] {
+    return std::ranges::count_if(
+        ListHealthWarnings(status, nullptr),
+        [](const HealthWarning& warning) { return warning.remedy.starts_with("start"); });
+  };
+  EXPECT_THAT(ListCodes(status),
+              ElementsAre("NODE_IN_MAINTENANCE", "CONTROLLER_DOWN", "GROUPS_DEGRADED"));
+  EXPECT_EQ(count_start_remedies(), 0);
+  status.nodes[1].record.incarnation = 0;
+  EXPECT_EQ(count_start_remedies(), 2);
+}
+
+TEST(HealthWarningsTest, ScheduledSnapshotIsOverdueTenMinutesIntoItsPeriod) {
+  constexpr int64_t kHourStart = int64_t{500'000} * 3600;
+  cluster::ClusterMap map;
+  cluster::SnapshotTable& table = map.snapshots;
+  table.last_hourly_seconds = kHourStart - 3600;
+  EXPECT_EQ(ListSnapshotWarnings(table, kHourStart + 600).size(), 0);
+  table.schedule.hourly_count = 24;
+  EXPECT_EQ(ListSnapshotWarnings(table, kHourStart + 599).size(), 0);
+  EXPECT_EQ(ListSnapshotWarnings(table, kHourStart + 600).size(), 1);
+
+  table.last_hourly_seconds = kHourStart;
+  table.records.push_back({.origin = cluster::SnapshotOrigin::kHourly, .time_seconds = kHourStart});
+  EXPECT_EQ(ListSnapshotWarnings(table, kHourStart + 600).size(), 0);
+  EXPECT_EQ(ListSnapshotWarnings(table, kHourStart + 601).size(), 1);
+  table.records[0].phase = cluster::SnapshotPhase::kReady;
+  EXPECT_EQ(ListSnapshotWarnings(table, kHourStart + 601).size(), 0);
+
+  table.schedule.daily_count = 7;
+  const std::vector<HealthWarning> warnings = ListHealthWarnings(MakeHealthyStatus(3), &map);
+  ASSERT_EQ(warnings.size(), 1);
+  EXPECT_EQ(warnings[0].code, "SNAPSHOT_OVERDUE");
+  EXPECT_THAT(warnings[0].detail, HasSubstr("daily"));
 }
 
 TEST(ActivityTest, SumsNodesAndIgnoresReportOfLongerInterval) {

@@ -1,5 +1,6 @@
 #include "monitor/node_observer.h"
 
+#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include "cluster/member/operator_client.h"
@@ -85,6 +86,18 @@ Task<HealthWarning> NodeObserver::DiagnoseControllers(Error error) {
   const auto reports = co_await cluster::CollectVoterReports(node_.GetRpcEndpoint(), controllers,
                                                              {}, &refusing_addresses);
   HealthWarning warning = MakeNoControllerWarning(error, std::move(controllers), reports);
+  if (const cluster::ClusterMap* map = GetMap()) {
+    std::vector<std::string_view> silent_names;
+    for (const auto& [id, record] : map->nodes) {
+      if (record.is_controller &&
+          std::ranges::count(reports, record.address, &cluster::VoterReport::address) == 0) {
+        silent_names.emplace_back(record.name);
+      }
+    }
+    if (!silent_names.empty()) {
+      warning.detail += fmt::format("; no answer from {}", fmt::join(silent_names, ", "));
+    }
+  }
   if (reports.empty() && !refusing_addresses.empty()) {
     warning.detail = fmt::format(
         "the controller at {} refuses this node's key, so the cluster may have removed this node",
@@ -125,13 +138,13 @@ Task<Result<ActivityReport>> NodeObserver::TakeReport() {
   co_return report;
 }
 
-// A write counts for the directory of its file.
+// A read or write counts for the directory of its file.
 std::vector<fuse::TopInodeSketch::Item> NodeObserver::TakeBusiestDirectories() {
   std::map<fs::InodeNumber, uint64_t> counts;
   for (const auto [inode, count] : statistics_->directories.TakeTopItems(kReportedDirectoryCount)) {
     counts[inode] = count;
   }
-  for (const auto& [file, count] : std::exchange(statistics_->file_write_counts, {})) {
+  for (const auto& [file, count] : std::exchange(statistics_->file_io_counts, {})) {
     if (const fs::InodeNumber parent = node_.GetFileSystem().FindCachedParent(file)) {
       counts[parent] += count;
     }

@@ -111,14 +111,15 @@ std::string FormatNodeMetrics(std::string_view node_name, const Metrics& metrics
   return writer.TakeText();
 }
 
-std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status) {
+std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status,
+                                 const cluster::ClusterMap* map) {
   TextWriter writer;
   writer.AddScalar("cluster_health", "0 if ok, 1 if degraded, 2 if unavailable.",
                    std::to_underlying(status ? ComputeOverallHealth(*status)
                                              : cluster::ClusterHealth::kUnavailable));
   writer.BeginFamily("cluster_warning", "1 for each warning of 'wutong status'.");
   for (const HealthWarning& warning : status
-                                          ? ListHealthWarnings(*status, nullptr)
+                                          ? ListHealthWarnings(*status, map)
                                           : std::vector{MakeNoControllerWarning(status.error())}) {
     writer.AddSample(FormatLabel("code", warning.code), 1);
   }

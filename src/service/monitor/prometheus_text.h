@@ -11,7 +11,8 @@ namespace wutong::monitor {
 
 std::string FormatNodeMetrics(std::string_view node_name, const Metrics& metrics,
                               const fuse::OperationLatencies& latencies);
-// After a failed query, there is only the health.
-std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status);
+// After a failed query, there is only the health. `map` is as for ListHealthWarnings.
+std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status,
+                                 const cluster::ClusterMap* map);
 
 }  // namespace wutong::monitor

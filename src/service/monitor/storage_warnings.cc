@@ -57,8 +57,9 @@ uint64_t ComputeAvailableBytes(const cluster::ClusterStatus& status) {
 }
 
 cluster::ClusterHealth ComputeOverallHealth(const cluster::ClusterStatus& status) {
-  return IsFull(status) ? std::max(status.health, cluster::ClusterHealth::kDegraded)
-                        : status.health;
+  return IsFull(status) || IsFeatureLevelHeldBack(status)
+             ? std::max(status.health, cluster::ClusterHealth::kDegraded)
+             : status.health;
 }
 
 std::vector<HealthWarning> ListStorageWarnings(const cluster::ClusterStatus& status) {

@@ -5,6 +5,7 @@
 #include <arpa/inet.h>
 #include <openssl/crypto.h>
 
+#include "fs/space/serial_numbers.h"
 #include "host/secrets.h"
 #include "monitor/prometheus_text.h"
 #include "monitor/status_json.h"
@@ -23,6 +24,13 @@ Task<> StoreActivity(NodeObserver& observer, Result<ClusterActivity>& activity) 
 
 Task<> StoreStatus(NodeObserver& observer, Result<cluster::ClusterStatus>& status) {
   status = co_await observer.GetRecentStatus();
+}
+
+cluster::ClusterStatus HideQuotaPaths(cluster::ClusterStatus status) {
+  for (auto& [id, record] : status.quotas.records) {
+    record.path = fmt::format("inode {}", fs::GetDisplayNumber(record.directory));
+  }
+  return status;
 }
 
 }  // namespace
@@ -75,7 +83,10 @@ Task<HttpResponse> WebService::HandleRequest(HttpRequest request) {
 // controller a few queries.
 Task<std::string> WebService::FormatMetrics() {
   std::string text;
-  if (config_.is_controller) text = FormatClusterMetrics(co_await observer_.GetRecentStatus());
+  if (config_.is_controller) {
+    const Result<cluster::ClusterStatus> status = co_await observer_.GetRecentStatus();
+    text = FormatClusterMetrics(status, observer_.GetMap());
+  }
   co_return text +
       FormatNodeMetrics(config_.name, observer_.SampleMetrics(), observer_.GetLatencies());
 }
@@ -92,13 +103,18 @@ Task<std::shared_ptr<const WebService::Overview>> WebService::BuildOverview() {
     status_json["warnings"] =
         ConvertWarnings({co_await observer_.DiagnoseControllers(status.error())});
   }
-  const std::string prefix = fmt::format(R"({{"node":{},"status":{},"activity":)",
-                                         FormatJson(config_.name), FormatJson(status_json));
   const auto format_body = [&](bool includes_paths) {
-    return prefix +
-           FormatJson(activity ? ConvertActivityToJson(*activity, includes_paths) : Json()) + "}";
+    return fmt::format(
+        R"({{"node":{},"status":{},"activity":{}}})", FormatJson(config_.name),
+        FormatJson(status_json),
+        FormatJson(activity ? ConvertActivityToJson(*activity, includes_paths) : Json()));
   };
-  co_return std::make_shared<const Overview>(Overview{format_body(true), format_body(false)});
+  std::string with_paths = format_body(true);
+  if (status) {
+    status_json["warnings"] =
+        ConvertWarnings(ListHealthWarnings(HideQuotaPaths(*std::move(status)), observer_.GetMap()));
+  }
+  co_return std::make_shared<const Overview>(Overview{std::move(with_paths), format_body(false)});
 }
 
 bool IsTrustedHost(const std::string& host, const config::NodeConfig& config) {

@@ -11,10 +11,11 @@ const NODES_PER_BLOCK = 40;
 const NEARLY_FULL_UTILIZATION = 0.85;
 const NODE_SYMBOLS = {
   up: "", down: "×", unresponsive: "?", slow: "S", stalled: "!", full: "F", resyncing: "R",
-  draining: "D", unknown: "·",
+  draining: "D", unknown: "·", maintenance: "M", faulty: "B",
 };
 const NODE_LABELS = {
   up: "healthy", full: "nearly full", stalled: "with stalled requests", unknown: "in an unknown state",
+  maintenance: "in maintenance", faulty: "with a bad disk",
 };
 
 // The key is removed from the address bar, so that a copied link does not carry it.
@@ -94,6 +95,11 @@ function formatSeconds(seconds) {
 
 const getUtilization = usage => usage.used_bytes / Math.max(usage.capacity_bytes, 1);
 
+// A node that is down for a planned maintenance has not failed.
+const getNodeState = node =>
+  node.state === "down" && node.is_in_maintenance ? "maintenance" : node.state;
+const listFaultyDisks = node => node.disks.filter(disk => ["failed", "stalled"].includes(disk.state));
+
 function renderHealth(health, label = health) {
   getElement("health").className = health;
   updateText("health", label);
@@ -118,23 +124,29 @@ function renderSummary(id, headline, segments, detail) {
 
 function renderSummaries(status) {
   const {nodes, resync} = status;
-  const countNodes = (state, among = nodes) => among.filter(node => node.state === state).length;
+  const countNodes = (state, among = nodes) =>
+    among.filter(node => getNodeState(node) === state).length;
   const controllers = nodes.filter(node => node.is_controller);
   const describeStates = (among, noun) => {
     const [upCount, unknownCount] = [countNodes("up", among), countNodes("unknown", among)];
     return unknownCount === 0 ? `${upCount} of ${among.length}${noun} up`
       : `${unknownCount} of ${among.length}${noun} unknown` + (upCount ? `, ${upCount} up` : "");
   };
-  const downNames = controllers.filter(node => node.state === "down").map(node => node.name);
+  const listControllers = (state, label) => {
+    const names = controllers.filter(node => getNodeState(node) === state).map(node => node.name);
+    return names.length ? `; ${label}: ${names.join(", ")}` : "";
+  };
   renderSummary(
     "nodes", describeStates(nodes, ""),
-    [["ok", "up"], ["warning", "unresponsive"], ["critical", "down"]]
+    [["ok", "up"], ["warning", "unresponsive"], ["critical", "down"],
+     ["maintenance", "maintenance"]]
       .map(([className, state]) => [className, countNodes(state) / nodes.length]),
     describeStates(controllers, " controllers") +
-      (downNames.length ? `; down: ${downNames.join(", ")}` : ""));
+      listControllers("down", "down") + listControllers("maintenance", "in maintenance"));
 
   const utilization = getUtilization(status);
-  const diskUtilizations = nodes.flatMap(node => node.disks).map(getUtilization);
+  const diskUtilizations =
+    nodes.flatMap(node => node.disks).filter(disk => disk.state !== "failed").map(getUtilization);
   if (status.used_bytes === null) {
     renderSummary("capacity", `${formatBytes(status.capacity_bytes)}, use unknown`, [],
                   "Some disks have not reported");
@@ -172,7 +184,8 @@ function renderSummaries(status) {
 // Returns the most urgent key of NODE_SYMBOLS that applies.
 function classifyNode(node, activity) {
   if (!isStatusCurrent) return "unknown";
-  if (node.state !== "up") return node.state;
+  if (node.state !== "up") return getNodeState(node);
+  if (listFaultyDisks(node).length > 0) return "faulty";
   if (node.slow_cause) return "slow";
   if (activity?.stalled_request_count > 0) return "stalled";
   if (getUtilization(node) > NEARLY_FULL_UTILIZATION) return "full";
@@ -183,7 +196,8 @@ function classifyNode(node, activity) {
 function describeNode(node, activity) {
   if (!isStatusCurrent) return `${node.name} (${node.address}): unknown`;
   return [
-    `${node.name} (${node.address}): ${node.state}`,
+    `${node.name} (${node.address}): ${getNodeState(node)}`,
+    ...listFaultyDisks(node).map(disk => `disk ${disk.path} ${disk.state}`),
     node.slow_cause && `slow ${node.slow_cause}`,
     node.is_controller && "controller",
     node.is_draining && "draining",
@@ -249,6 +263,7 @@ function renderMap() {
     cell.textContent = !hasLargeCells ? (isScaled ? "" : NODE_SYMBOLS[kind]) : [
       node.name, kind === "up" && activity ? `${formatCount(getRate(node))} requests/s` : kind,
       !node.has_disk ? "no disk"
+      : kind === "faulty" ? `disk ${listFaultyDisks(node)[0].state}`
       : !isStatusCurrent || node.state !== "up" || node.used_bytes === null ? "disk use unknown"
       : `disk ${formatPercent(getUtilization(node))} used`].join("\n");
     cell.classList.toggle("controller", node.is_controller);
