@@ -28,12 +28,11 @@ void FormerHolders::LoadLostLocks(LockHolderStore& store, uint64_t device,
     std::erase(InsertLostLock(slot, std::nullopt).holders.process_ids, ThreadId::kInvisible);
   }
   EraseLostLocks([device](const LostLock& lock) {
-    return lock.holders.is_gateway || (!lock.holders.handle && lock.holders.file.device == device);
+    return !lock.holders.handle && (lock.holders.is_gateway || lock.holders.file.device == device);
   });
 }
 
 void FormerHolders::AddLostLock(size_t slot, fs::HandleId handle, uint64_t owner) {
-  if (store_->GetRecord(slot).IsOfGateway()) return store_->FreeSlot(slot);
   InsertLostLock(slot, handle).owner = owner;
 }
 
@@ -59,8 +58,14 @@ void FormerHolders::RecordFlock(fs::InodeNumber inode, ThreadId process_id) {
 }
 
 bool FormerHolders::HasLostLockOn(fs::InodeNumber inode) const {
-  return std::ranges::any_of(lost_locks_,
-                             [inode](const auto& item) { return item.second.inode == inode; });
+  return std::ranges::any_of(lost_locks_, [inode](const auto& item) {
+    return item.second.inode == inode && !item.second.holders.is_gateway;
+  });
+}
+
+bool FormerHolders::HasGatewayLostLock(ThreadId thread_id, fs::InodeNumber inode) const {
+  return gateway_inodes_.contains(inode) &&
+         context_.processes.IsGateway(context_.processes.FindProcessId(thread_id));
 }
 
 bool FormerHolders::IsKnownUnrelated(ThreadId thread_id) const {
@@ -96,6 +101,7 @@ FormerHolders::LostLock& FormerHolders::InsertLostLock(size_t slot,
                                                        std::optional<fs::HandleId> handle) {
   const LockHolderRecord& record = store_->GetRecord(slot);
   next_refresh_time_ = TimePoint::min();
+  if (record.IsOfGateway()) gateway_inodes_.insert(record.inode);
   return lost_locks_[++loss_count_] = {
              .slot = slot, .inode = record.inode, .holders = record.GetUsers(handle)};
 }
@@ -103,6 +109,9 @@ FormerHolders::LostLock& FormerHolders::InsertLostLock(size_t slot,
 void FormerHolders::EraseLostLocks(const std::function<bool(const LostLock&)>& is_erased) {
   std::erase_if(lost_locks_, [&](const auto& item) {
     if (!is_erased(item.second)) return false;
+    if (item.second.holders.is_gateway) {
+      gateway_inodes_.erase(gateway_inodes_.find(item.second.inode));
+    }
     store_->FreeSlot(item.second.slot);
     return true;
   });
@@ -110,6 +119,7 @@ void FormerHolders::EraseLostLocks(const std::function<bool(const LostLock&)>& i
 
 FormerHolders::LostLock* FormerHolders::FindLostLock(const std::vector<ThreadId>& process_ids) {
   for (auto& [number, lock] : lost_locks_) {
+    if (lock.holders.is_gateway) continue;
     if (std::ranges::find_first_of(process_ids, lock.holders.process_ids) != process_ids.end()) {
       return &lock;
     }
@@ -126,6 +136,7 @@ Task<> FormerHolders::RefreshHolders(std::vector<ThreadId> candidate_ids) {
   std::vector<uint64_t> numbers;
   std::vector<FileUsers> holders;
   for (const auto& [number, lock] : lost_locks_) {
+    if (lock.holders.is_gateway) continue;
     numbers.push_back(number);
     holders.push_back(lock.holders);
   }

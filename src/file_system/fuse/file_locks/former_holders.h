@@ -10,7 +10,7 @@ struct SavedLostLock;
 
 // A lock can guard any file, and nothing tells its holder that a fence or the end of the mount has
 // ended it. From then until it closes the locked file, that process and its descendants are former
-// holders, which must change nothing.
+// holders, which must change nothing. A gateway is none, and must only not change the locked file.
 class FormerHolders {
  public:
   explicit FormerHolders(HandlerContext& context) : context_(context) {}
@@ -20,7 +20,10 @@ class FormerHolders {
   void LoadLostLocks(LockHolderStore& store, uint64_t device,
                      const std::vector<SavedHeldLock>& open_locks);
   // Leaves the records in the store, for the next mount.
-  void ForgetLostLocks() { lost_locks_.clear(); }
+  void ForgetLostLocks() {
+    lost_locks_.clear();
+    gateway_inodes_.clear();
+  }
   std::vector<SavedLostLock> SaveLostLocks() const;
   // Replaces LoadLostLocks.
   void RestoreLostLocks(LockHolderStore& store, const std::vector<SavedLostLock>& saved);
@@ -31,8 +34,11 @@ class FormerHolders {
   // `process_id` has been granted an exclusive flock on `inode`.
   void RecordFlock(fs::InodeNumber inode, ThreadId process_id);
 
-  bool HasLostLocks() const { return !lost_locks_.empty(); }
+  // These two omit the locks of gateways.
+  bool HasLostLocks() const { return lost_locks_.size() > gateway_inodes_.size(); }
   bool HasLostLockOn(fs::InodeNumber inode) const;
+  // Whether the thread belongs to a gateway that still has the handle of a lost lock on `inode`.
+  bool HasGatewayLostLock(ThreadId thread_id, fs::InodeNumber inode) const;
   // A thread can become a former holder only when this increases.
   uint64_t GetLossCount() const { return loss_count_; }
   // Whether IsFormerHolder has returned false for the thread since the latest refresh.
@@ -58,7 +64,8 @@ class FormerHolders {
 
   HandlerContext& context_;
   LockHolderStore* store_ = nullptr;
-  std::map<uint64_t, LostLock> lost_locks_;  // By `loss_count_`.
+  std::map<uint64_t, LostLock> lost_locks_;        // By `loss_count_`.
+  std::multiset<fs::InodeNumber> gateway_inodes_;  // Of those `lost_locks_` that a gateway had.
   uint64_t loss_count_ = 0;
   Semaphore refresh_mutex_;
   // Both are valid until `next_refresh_time_`.

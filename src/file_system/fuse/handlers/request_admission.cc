@@ -15,11 +15,12 @@ RequestAdmission::RequestAdmission(HandlerContext& context, FormerHolders& holde
 }
 
 bool RequestAdmission::IsCurrent() const {
-  return !NeedsKillCheck() && !NeedsHolderCheck() && CheckHandle();
+  return !NeedsKillCheck() && !NeedsHolderCheck() && !BypassesLostLock() && CheckHandle();
 }
 
 Task<Result<>> RequestAdmission::VerifyCaller() {
   CO_TRY(CheckHandle());
+  if (BypassesLostLock()) co_return MakePosixError(EIO);
   const ThreadId thread_id = request_.call->thread_id;
   if (NeedsHolderCheck()) {
     const uint64_t loss_count = holders_.GetLossCount();
@@ -44,6 +45,12 @@ bool RequestAdmission::NeedsHolderCheck() const {
   return holders_.HasLostLocks() && checked_loss_count_ != holders_.GetLossCount() &&
          !holders_.IsKnownUnrelated(request_.call->thread_id) &&
          !(request_.header.opcode == FUSE_OPEN && holders_.HasLostLockOn(request_.inode));
+}
+
+// An NFS 3 request names no lock, so a gateway does not use the descriptor that has lost it.
+bool RequestAdmission::BypassesLostLock() const {
+  return (handle_ || request_.header.opcode == FUSE_SETATTR) &&
+         holders_.HasGatewayLostLock(request_.call->thread_id, request_.inode);
 }
 
 Result<> RequestAdmission::CheckHandle() const {

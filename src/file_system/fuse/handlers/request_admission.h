@@ -21,6 +21,7 @@ class RequestAdmission final : public fs::CallAdmission {
  private:
   bool NeedsKillCheck() const;
   bool NeedsHolderCheck() const;
+  bool BypassesLostLock() const;
   Result<> CheckHandle() const;
 
   HandlerContext& context_;
