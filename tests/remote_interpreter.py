@@ -24,9 +24,12 @@ for line in sys.stdin:
 """
 
     def __init__(self, path, mode="r+b"):
-        self.process = subprocess.Popen([sys.executable, "-c", self.SOURCE, path, mode],
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-        assert self.read_result() == "ready"
+        self._start_process([sys.executable, "-c", self.SOURCE, path, mode])
+
+    def _start_process(self, command, timeout=60):
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                        bufsize=0)
+        assert self.read_result(timeout) == "ready"
 
     def __enter__(self):
         return self

@@ -2,42 +2,21 @@
 
 import contextlib
 import errno
+import fcntl
+import os
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
+from gateway_support import (SMB_CLIENT_COMMAND, Gateway, crash_node, fence_node, get_nfs_url,
+                             restart_node, start_ganesha, start_samba)
 from local_cluster import wait_until
 from posix_support import get_errno, requires_root
 from remote_interpreter import RemoteInterpreter
 
 pytestmark = requires_root
-
-CONFIG_DIRECTORY = Path(__file__).resolve().parents[1] / "packaging/gateways"
-
-# Builds a root directory at $1 with the mount $2 at /farm, and without the host's sockets or state.
-NAMESPACE_SCRIPT = """
-ip link set lo up
-ip address add 192.0.2.1/32 dev lo  # getaddrinfo with AI_ADDRCONFIG ignores 127.0.0.1.
-mount -t tmpfs -o mode=755 none "$1"
-cd "$1"
-mkdir -p usr etc dev proc farm config tmp run/{rpcbind,samba,ganesha} \
-  var/{lib/samba/private,lib/nfs/ganesha,cache/samba,log/samba}
-chown _rpc run/rpcbind
-ln -s /run var/run
-for name in bin sbin lib lib64; do ln -s usr/$name $name; done
-for name in usr etc dev; do mount --rbind -o ro /$name $name; done
-mount -t proc none proc
-mount --bind "$2" farm
-cp "$3"/* config
-mkdir host
-pivot_root . host
-umount --lazy /host
-echo ready
-exec cat
-"""
 
 SMB_CONNECTION_SCRIPT = """
 from samba import credentials
@@ -98,33 +77,6 @@ connection.close(handle)
 """
 
 
-class Gateway:
-    """Network, mount and PID namespaces. Their processes end with `close` or with this process."""
-
-    def __init__(self, root_directory, mount):
-        self._holder = subprocess.Popen(
-            ["unshare", "--net", "--mount", "--pid", "--kill-child", "bash", "-ec",
-             NAMESPACE_SCRIPT, "-", root_directory, mount, CONFIG_DIRECTORY],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert self._holder.stdout.readline() == b"ready\n", "cannot create the namespaces"
-
-    def make_command(self, *arguments):
-        pid = self._holder.pid
-        return ["nsenter", f"--target={pid}", "--net", "--mount",
-                f"--pid=/proc/{pid}/ns/pid_for_children", *arguments]
-
-    def run_command(self, *arguments, check=True):
-        return subprocess.run(self.make_command(*arguments), stdin=subprocess.DEVNULL,
-                              stdout=subprocess.PIPE, text=True, timeout=60, check=check)
-
-    def start_server(self, script, probe_command):
-        self.run_command("sh", "-ec", f"({script}) >&2 &")
-        wait_until(lambda: self.run_command(*probe_command, check=False).returncode == 0)
-
-    def close(self):
-        self._holder.communicate(timeout=60)
-
-
 @pytest.fixture
 def gateway(cluster, local_directory):
     gateway = Gateway(local_directory, cluster.mounts[0])
@@ -152,34 +104,18 @@ def verify_changes_are_visible(peer_mount, read_file, list_directory):
         assert read_file(f"frame.{index}") == content
 
 
-def get_nfs_url(version, name=""):
-    return f"nfs://127.0.0.1/farm{name}?version={version}"
-
-
-def start_ganesha(gateway, version):
-    # The grace period would delay the first open by 90 s.
-    gateway.start_server("echo 'NFSv4 { Graceless = true; }' >> /config/ganesha.conf;"
-                         "rpcbind; exec ganesha.nfsd -F -f /config/ganesha.conf -L STDERR",
-                         ["nfs-ls", get_nfs_url(version)])
-
-
 def save_script(gateway, url):
     gateway.run_command("sh", "-ec", 'echo "#!/bin/sh" > /tmp/script; nfs-cp /tmp/script "$0"', url)
 
 
-def restart_node(cluster):
-    cluster.restart_node(0)
-
-
-def fence_node(cluster):
-    with cluster.keep_nodes_paused(0):
-        wait_until(lambda: cluster.get_node_statuses(1)[0]["state"] == "down")
-    cluster.wait_for_recovery()
-
-
-def crash_node(cluster):
-    cluster.kill_nodes(0)
-    cluster.start_node(0)
+@contextlib.contextmanager
+def imitate_ganesha(directory):
+    """Yields the evaluator of a process in `directory` that the node takes for NFS-Ganesha."""
+    with RemoteInterpreter("/dev/null") as server:
+        assert server.evaluate_expression(
+            "__import__('pathlib').Path('/proc/self/comm').write_text('ganesha.nfsd')"
+            f" and os.chdir('{directory}')") == "None"
+        yield server.evaluate_expression
 
 
 def verify_writer_continues(cluster, gateway, *arguments, interrupt=restart_node):
@@ -240,15 +176,84 @@ def test_lost_lock_of_nfs_client_fails_only_its_file(create_cluster, local_direc
     assert ((peer / "new").read_text(), (peer / "locked").read_text()) == ("#!/bin/sh\n", "")
 
 
+@pytest.mark.parametrize("end_lock", [fence_node, crash_node])
+def test_gateway_cannot_change_file_until_it_closes_its_lost_lock(create_cluster, end_lock):
+    """As for NFS 3, the writes use another descriptor than the lock."""
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    local, peer = cluster.mounts[:2]
+    (peer / "queue").write_bytes(b"head")
+    with imitate_ganesha(local) as evaluate:
+        assert evaluate("fcntl.fcntl(locked := open('queue', 'r+b'), fcntl.F_OFD_SETLK,"
+                        " struct.pack('hhqqi', fcntl.F_WRLCK, 0, 0, 0, 0)) and None") == "None"
+        end_lock(cluster)
+        with open(peer / "queue", "ab") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            file.write(b" peer")
+        assert evaluate("(writer := os.open('queue', os.O_WRONLY)) > 0") == "True"
+        for _ in range(2):
+            for change in ("os.pwrite(writer, b' work', 4)", "os.posix_fallocate(writer, 0, 99)",
+                           "os.truncate('queue', 0)"):
+                assert evaluate(change) == "EIO", change
+            assert evaluate("open('other', 'wb', buffering=0).write(b'new')") == "3"
+            cluster.restart_node(0)
+        with open(local / "queue", "ab") as file:
+            file.write(b" local")
+        assert evaluate("locked.close()") in ("None", "EIO")
+        wait_until(lambda: evaluate("os.pwrite(writer, b' work', 15)") == "5")
+    assert (peer / "queue").read_bytes() == b"head peer local work"
+
+
+@pytest.mark.parametrize("replace_process", [restart_node, crash_node])
+def test_listing_of_gateway_outlasts_process_of_node(create_cluster, replace_process):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    local, peer = (mount / "shot" for mount in cluster.mounts[:2])
+    peer.mkdir()
+    for name in ("removed", "kept"):
+        (peer / name).write_bytes(b"frame")
+    (peer / "link").symlink_to("kept")
+    with imitate_ganesha(local) as evaluate:
+        assert evaluate("bool(next(listing := os.scandir()))") == "True"
+        assert evaluate("os.lstat('link').st_size") == "4"
+        replace_process(cluster)
+        for name in ("removed", "link"):
+            (peer / name).unlink()
+        assert evaluate("os.readlink('link', dir_fd=os.open('.', os.O_PATH))") == "'.'"
+        assert evaluate("[os.stat(name).st_size for name in ('removed', 'kept')]") == "[0, 5]"
+        assert not (local / "removed").exists()
+        assert evaluate("len(list(listing))") == "2"
+        wait_until(lambda: evaluate("os.stat('removed')") == "ENOENT")
+
+
+def test_gateway_can_read_each_link_that_it_has_listed(cluster):
+    """Ganesha's buffer for the target has the size from its earlier lstat."""
+    local, peer = (mount / "shot" for mount in cluster.mounts[:2])
+    peer.mkdir()
+    names = ("removed", "longer", "regular", "kept")
+    for name in names:
+        (peer / name).symlink_to("v9")
+    with imitate_ganesha(local) as evaluate:
+        read_links = f"[os.readlink(name, dir_fd=directory) for name in {names}"
+        assert evaluate("(directory := os.open('.', os.O_PATH)) > 0") == "True"
+        assert evaluate("bool(next(listing := os.scandir()))") == "True"
+        assert evaluate(f"{{os.lstat(name).st_size for name in {names}}}") == "{2}"
+        for name in names[:3]:
+            (peer / name).unlink()
+        (peer / "longer").symlink_to("v10")
+        (peer / "regular").touch()
+        for _ in range(2):  # The first lookup of an inode gets no entry timeout.
+            assert evaluate(f"[os.lstat(name).st_size for name in {names[1:3]}]") == "[3, 0]"
+        assert evaluate(f"{read_links}]") == "['.', '.', '.', 'v9']"
+        assert os.readlink(local / "longer") == "v10"
+        assert evaluate("listing.close()") == "None"
+        wait_until(lambda: evaluate(f"{read_links}[1::2]]") == "['v10', 'v9']")
+
+
 def test_name_that_gateway_has_listed_stays_until_it_closes_the_directory(cluster):
     local, peer = (mount / "shot" for mount in cluster.mounts[:2])
     peer.mkdir()
     for name in ("removed", "renamed", "kept"):
         (peer / name).write_bytes(b"frame")
-    with RemoteInterpreter("/dev/null") as server:
-        evaluate = server.evaluate_expression
-        assert evaluate("__import__('pathlib').Path('/proc/self/comm').write_text('ganesha.nfsd')"
-                        f" and os.chdir('{local}')") == "None"
+    with imitate_ganesha(local) as evaluate:
         assert evaluate("bool(next(listing := os.scandir()))") == "True"
         (peer / "removed").unlink()
         (peer / "renamed").rename(peer / "published")
@@ -291,11 +296,16 @@ def test_nfs_listing_is_complete_while_peer_publishes(cluster, gateway):
     assert [len(expected_names - set(listing.split())) for listing in listings] == [0] * 10
 
 
+def test_acknowledged_smb_write_survives_crash(create_cluster, local_directory):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    with contextlib.closing(Gateway(local_directory, cluster.mounts[0])) as gateway:
+        start_samba(gateway)
+        verify_writer_continues(cluster, gateway, SMB_WRITER_SCRIPT, interrupt=crash_node)
+
+
 def test_smb_client_sees_changes_of_peer_and_gets_no_oplock(cluster, gateway):
-    client = ["smbclient", "--configfile=/config/smb.conf", "-U%", "//127.0.0.1/farm", "-c"]
-    gateway.start_server("echo 'guest ok = yes' >> /config/smb.conf;"
-                         "exec smbd --foreground --debug-stdout --configfile=/config/smb.conf",
-                         [*client, "ls"])
+    client = SMB_CLIENT_COMMAND
+    start_samba(gateway)
     verify_changes_are_visible(
         cluster.mounts[1], lambda name: gateway.run_command(*client, f"get {name} -").stdout,
         lambda: gateway.run_command(*client, "ls").stdout)

@@ -331,6 +331,17 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
     }
     // A freed directory has no entries.
     if (!entry && GetPosixErrno(entry.error()) == ESTALE) entry = fs::Entry();
+    if (entry &&
+        context.gateway_listings.MayHaveChanged(request, key.name, entry->attributes.inode)) {
+      if (!lookup.system_call) {
+        lookup.system_call = co_await context.processes.ReadSystemCall(lookup.thread_id);
+        continue;
+      }
+      if (lookup.system_call == SystemCall::kReadLink) {
+        GatewayListings::SendLinkPlaceholder(request);
+        co_return true;
+      }
+    }
     if (const fs::InodeNumber inode = entry ? entry->attributes.inode : 0;
         may_allow_move && policy.nodes.HasPlacement(inode) &&
         policy.nodes.FindPlacement(inode, key).kind != NodeIdTable::Placement::Kind::kInPlace) {
@@ -408,6 +419,11 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   if (record->MayReturnToEarlierName() ||
       record->MayRevalidateFormerName(key.ComputeHash(), request.start_time,
                                       context.loop.GetTime())) {
+    reply.entry_timeout = 0ns;
+  }
+  // The readlinkat(2) that follows must send its own lookup.
+  if (!S_ISDIR(attributes.status.mode) &&
+      context.gateway_listings.MayBeListedLink(request, key.name)) {
     reply.entry_timeout = 0ns;
   }
   InvalidateChangedStickyParents(context, request);
@@ -656,7 +672,11 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
 }
 
 Task<Result<>> HandleReadLink(HandlerContext& context, Request& request) {
-  request.SendBytes(CO_TRY(co_await context.file_system.ReadLink(request.inode)));
+  std::string target(GatewayListings::kPlaceholderTarget);
+  if (request.node != NodeIdTable::kLinkPlaceholderNode) {
+    target = CO_TRY(co_await context.file_system.ReadLink(request.inode));
+  }
+  request.SendBytes(target);
   co_return Result<>{};
 }
 

@@ -90,7 +90,7 @@ void HandleTable::RestoreHandle(const SavedOpenFile& saved) {
   } else if (!locks.empty()) {
     RecordLock(saved.handle);
   }
-  if (saved.is_directory) return;
+  if (saved.is_directory) return context_.gateway_listings.RestoreListing(saved.handle);
   file.record = context_.cache.GetRecord(FuseNodeId{file.inode});
   file.record->AddHandle(file.mode, /*data_version=*/0);
   if (file.mode.is_readable) {

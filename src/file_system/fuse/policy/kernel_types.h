@@ -48,6 +48,7 @@ enum class SystemCall : uint8_t {
   kListing32Bit,  // getdents of a 32-bit program, which sends only READDIR.
   kReadOpenAcl,   // fgetxattr of the access ACL, which checks no permission.
   kPathWalk,      // Repeats its path walk once after ESTALE, and needs that retry for nothing else.
+  kReadLink,      // The same, for readlinkat.
   kReadAcl,       // The same, for a getxattr of the access ACL.
   kOpen,          // The same, but it may hold the lock of a directory.
   kNameChange,    // mkdir, mknod, symlink, link, unlink or rmdir.

@@ -25,7 +25,8 @@ NodeIdTable::NodeList NodeIdTable::ListNodes(fs::InodeNumber inode) const {
 FuseNodeId NodeIdTable::CreateAlias(fs::InodeNumber inode) {
   FuseNodeId alias = kPlaceholderNode;
   // A crash changes the count.
-  while (alias == kPlaceholderNode || inodes_by_alias_.contains(alias)) {
+  while (alias == kPlaceholderNode || alias == kLinkPlaceholderNode ||
+         inodes_by_alias_.contains(alias)) {
     alias = FuseNodeId{kAliasBit | MixBits(MixBits(inode) + ++alias_count_)};
   }
   aliases_[inode].push_back(alias);

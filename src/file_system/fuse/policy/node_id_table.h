@@ -37,8 +37,9 @@ class NodeIdTable {
   };
 
   static constexpr uint64_t kAliasBit = uint64_t{1} << (kBlockIndexBitCount - 1);
-  // An alias of no inode. See GatewayListings.
+  // Aliases of no inode. See GatewayListings.
   static constexpr FuseNodeId kPlaceholderNode{kAliasBit};
+  static constexpr FuseNodeId kLinkPlaceholderNode{kAliasBit + 1};
 
   static bool IsAlias(FuseNodeId node) { return (std::to_underlying(node) & kAliasBit) != 0; }
   // An alias that has been forgotten gives the number of no inode.

@@ -37,7 +37,7 @@ constexpr int kPathWalkCalls[] = {
     SYS_lchown,
 #endif
     SYS_newfstatat, SYS_statx, SYS_faccessat, SYS_faccessat2,
-    SYS_readlinkat, SYS_fchmodat, SYS_fchownat, SYS_utimensat, SYS_truncate, SYS_chdir, SYS_execve,
+    SYS_fchmodat, SYS_fchownat, SYS_utimensat, SYS_truncate, SYS_chdir, SYS_execve,
     SYS_statfs, SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr, SYS_inotify_add_watch,
     SYS_mount, SYS_open_tree, SYS_chroot, SYS_execveat, SYS_connect, SYS_name_to_handle_at,
     SYS_setxattr, SYS_lsetxattr, SYS_removexattr, SYS_lremovexattr};
@@ -246,6 +246,7 @@ std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
       IsAccessAclName(thread_id, arguments[1])) {
     return number == SYS_fgetxattr ? SystemCall::kReadOpenAcl : SystemCall::kReadAcl;
   }
+  if (number == SYS_readlinkat) return SystemCall::kReadLink;
   if (std::ranges::count(kRenameCalls, number) > 0) return SystemCall::kRename;
   if (std::ranges::count(kNameChangeCalls, number) > 0) return SystemCall::kNameChange;
   if (std::ranges::count(kOpenCalls, number) > 0) return SystemCall::kOpen;
