@@ -523,7 +523,8 @@ TEST(FullClusterTest, RemovalsThatKeepInlineDataWaitForAFullSubstitute) {
       }
       ASSERT_TRUE(farm.WaitForCall(call)) << "path=" << path;
     }
-    EXPECT_GT(wait_count, 0);
+    // An expected failure: some of the calls wait for space that only the test frees.
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wait_count, 0), "wait_count");
     farm.ExpectClean();
   }
 }

@@ -130,14 +130,14 @@ bool ReadsOpenFilesAfterFailures(size_t reader) {
 
 // A read that has stalled is repeated, which would hide the absent block without the rule.
 TEST(SpilledAttachmentTest, PeerWaitsForSpilledData) {
-  EXPECT_TRUE(ReadsOpenFileAfterFailure(kPeer, /*seed=*/1));
+  EXPECT_TRUE(ReadsOpenFilesAfterFailures(kPeer));
   const ScopedRuleRemoval no_repetition("stall_holds_no_pin");
   ExpectRuleIsNeeded("attachment_precedes_reference",
                      [] { return ReadsOpenFilesAfterFailures(kPeer); });
 }
 
 TEST(SpilledAttachmentTest, WriterWaitsForSpilledData) {
-  EXPECT_TRUE(ReadsOpenFileAfterFailure(kWriter, /*seed=*/1));
+  EXPECT_TRUE(ReadsOpenFilesAfterFailures(kWriter));
   const ScopedRuleRemoval no_repetition("stall_holds_no_pin");
   ExpectRuleIsNeeded("read_waits_for_spilled_attachment",
                      [] { return ReadsOpenFilesAfterFailures(kWriter); });

@@ -30,7 +30,7 @@ def check_upgrade(farm):
     farm.create_cluster(machines)
     output = machines[2].run_script(RENDER % ("echo 1" if IS_CONTROL else UPGRADE), check=False)
     words = output.split()[-3:]
-    return words == ["1", "first", "second"], "one aborter and both lines of the frame", output
+    return words == ["1", "first", "second"], "one aborter and both lines of the frame", words
 
 
 run_case(check_upgrade)
