@@ -12,4 +12,29 @@ That is too few for the modes of [entry 2101](2101-lock-calls-carry-home-writes.
 | `end-to-end --busy` | 3,828 (3,664 to 4,055) | 3,676 (3,596 to 3,707) | 0.96 |
 | `hot-directory --busy` | 11,997 (11,892 to 12,948) | 10,968 (10,690 to 11,072) | **0.91** |
 
-Only the last row's ranges do not overlap. It is not traced. The suspects are the reads of `/proc` for the [prefetch of a name](2141-round-trips-under-the-directory-lock.md), and the [marks of lost writes](1908-cost-of-the-fixes.md).
+Only the last row's ranges do not overlap.
+
+## The busy hot directory, traced
+
+Commit 4b32ea76 against 0.3.0, in five alternating runs of 4 s:
+
+| Per second | 0.3.0: median (range) | 4b32ea76 | Ratio |
+| --- | --- | --- | --- |
+| `end-to-end --busy` | 3,459 (2,404 to 3,821) | 3,384 (2,925 to 3,459) | 0.98 |
+| `shots` | 7,592 (5,483 to 7,720) | 7,044 (5,757 to 7,226) | 0.93 |
+| `hot-directory` | 18,803 (18,208 to 20,084) | 18,335 (16,078 to 18,650) | 0.98 |
+| `hot-directory --busy` | 12,722 (12,417 to 12,957) | 10,944 (10,122 to 11,346) | **0.86** |
+
+A patched build then disabled each change of [entry 2141](2141-round-trips-under-the-directory-lock.md), in three rounds of two runs. The host withheld 192 s from the first round, which is left out.
+
+| `hot-directory --busy` | Range of four runs |
+| --- | --- |
+| 0.3.0 | 12,458 to 13,445 |
+| Both changes | 10,775 to 11,521 |
+| Without the deferred record | 10,926 to 11,865 |
+| Without the name's prefetch | 11,194 to 14,078 |
+| Without both | 11,757 to 12,319 |
+
+So the prefetch costs about half of the gap or more. It starts after a lookup of 1 ms, which here is a wait for a CPU and not for a network, and then adds a `GETATTR` and a read of `/proc` to a saturated machine.
+It stays: with real round trips it lets a node's threads overlap, and [32 threads on 410 machines](2058-the-main-job-and-bad-machines-at-full-size.md) publish 1.7 times as much as with 0.3.0, all changes together.
+A start that depends on the round trip to the master, instead of the lookup's duration, is left to try.
