@@ -19,5 +19,7 @@
 | IX on the hint | It would make 3, but an `open` of an existing file would change the directory's time. |
 | Stripe a contended directory before its first entry | By reading, 2 of the 11, once for each directory. |
 
+That column is from one seed. Of 16 seeds, ten later gave 12 for its last row, one 11 and five 9.6.
+
 **A new directory stays far above the target.** By reading, it takes S (1); X for the first writer (2); the stripes' group headers, their footprint, record and staging (4); IX (1); the bucket (1); and the record (1).
 One more was not traced. Only striping before the writers arrive would remove most of that.

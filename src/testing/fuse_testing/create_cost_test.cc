@@ -144,16 +144,17 @@ TEST_F(CreateCostTest, FirstCreateInSharedDirectory) {
 
 // The seed decides the order of the racing writers, and with it whether they need 9.6, 11 or 12.
 TEST(CreateRaceCostTest, FirstCreateInNewDirectory) {
-  double min_count = 100;
-  for (uint64_t seed = 1; seed <= 40 && min_count > 11.5; ++seed) {
+  constexpr uint64_t kSeedCount = 24;
+  double sum = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     CreateCostFarm farm(seed);
     farm.RunOnWriters(
         1, [&](ModelProcess& process, size_t) { return farm.PublishFile(process, "new"); });
     const double count = farm.GetMedianCreateRoundTrips();
-    ASSERT_LE(count, 12.5) << "seed=" << seed;
-    min_count = std::min(min_count, count);
+    EXPECT_LE(count, 12.5) << "seed=" << seed;
+    sum += count;
   }
-  EXPECT_LE(min_count, 11.5);
+  EXPECT_LE(sum / kSeedCount, 11.95);
 }
 
 }  // namespace

@@ -56,6 +56,7 @@ FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
   if (seed >= kFirstLargeFarmSeed) {
     if (random.GenerateBool(0.75)) options.footprint_min_disk_count = 0;
     options.are_diskless_nodes_ephemeral = random.GenerateBool(0.8);
+    node.controller.ephemeral_retention = random.SelectValue<Duration>({5s, 10min});
     if (random.GenerateBool(0.3)) node.block_server.request_bytes = 16 * kKiB;
   }
   Log(LogLevel::kInfo,

@@ -77,6 +77,13 @@ template <typename T>
 void RecordingClient::EndOperation(Operation& operation, const Result<T>& result,
                                    auto record_value) {
   cache_.EndChange(operation);
+  // The cluster has deleted the node meanwhile, and with it the outcome of its log. The change
+  // then counts as one without a reply.
+  const node::NodeOptions& options = node_.GetOptions();
+  if (!result && result.error().message == "this node's log was lost" && options.is_ephemeral &&
+      simulator_.GetTime() - operation.start.time >= options.controller.ephemeral_retention) {
+    return;
+  }
   operation.end = CreateInstant();
   if (!result) {
     const Error& error = result.error();
