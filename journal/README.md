@@ -472,7 +472,7 @@ the [manual](../README.md#manual) describes the present.
 - [A full substitute drops its tombstones of file data again](1380-full-substitute-drops-data-tombstones-again.md)
 - [A full substitute keeps its tombstones, and its copy of recent writes stops at 98%](1480-recent-writes-leave-space-on-a-substitute.md)
 - [The copy of a moving log did not fit on a full disk](1680-a-moving-log-on-a-full-disk.md)
-- [A deletion beside a full substitute missed its time limit again (open)](2056-deletion-beside-a-full-substitute.md)
+- [A deletion beside a full substitute missed its time limit again](2056-deletion-beside-a-full-substitute.md)
 
 ### Disks, replication and repair
 
