@@ -16,6 +16,8 @@ Those seeds also terminate ephemeral nodes, and run commands together. Each earl
 
 One seed of about 2,300 gave `EIO` for a rename. Its ephemeral node was cut off for longer than a retention of 5 s, and so was deleted with the outcome of its log. The history now records such a call as one without a reply, so its change may or may not have happened. Removing the short retention instead was tried first, and was rejected in review.
 
+**Result.** Over 3,500 seeds, on several commits, showed no lost or stale data and no stall. Without `hint_needs_recorded_name`, 10 of 40 seeds fail.
+
 **Not reached.** The segment trees of [2160](2160-cold-read-of-one-file.md) need files of many MiB and more readers. The create paths of [2141](2141-round-trips-under-the-directory-lock.md) are in the FUSE handlers, which the campaign does not run.
 
 **Test.** `LargeFarmCampaignTest` runs 30 seeds, and fails if one of ten counters stays 0.
