@@ -1,6 +1,6 @@
 # One barrier for every question to all nodes
 
-**Status.** Steps B1 to B4 are [built](2226-the-barrier-as-built.md). The measurements are of 0.3.0. Everything else about the design is reasoned from the code. [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
+**Status.** Steps B1 to B4 are [built](2226-the-barrier-as-built.md). [Entry 2323](2323-a-failover-waited-for-idle-nodes.md) has B5, and replaces B6. The measurements are of 0.3.0. Everything else about the design is reasoned from the code. [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Footprints are stored in blocks, not at the controller
 
-**Status.** Not built: [witnesses](2143-witnesses-for-footprints.md) bound the wait for a controller instead, and footprints still overflow. The measurements are of 0.3.0. Everything about the design is reasoned from the code. [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
+**Status.** Not built: [witnesses](2322-footprints-are-stored-at-witnesses.md) store the footprints instead, and footprints still overflow. The measurements are of 0.3.0. Everything about the design is reasoned from the code. [Entry 2016](2016-order-of-the-availability-work.md) defines *level L*, the invariant monitor and who edits which file.
 
 ## Problem
 

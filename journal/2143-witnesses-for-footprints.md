@@ -1,5 +1,7 @@
 # A first change waited for the controller
 
+**Status.** Replaced by [entry 2322](2322-footprints-are-stored-at-witnesses.md).
+
 **Found by** independent, model-run testing. With 24 disks and the controllers paused for 1.5 s, a publish into a directory that was new to its node took 1.51 s, and another process's publish behind it 1.31 s.
 
 **Cause.** A log record waits until the active controller has the [footprint](1682-footprints.md) entries that it relies on, and the log is ordered.

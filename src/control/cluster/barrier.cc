@@ -74,6 +74,16 @@ BarrierState::BarrierState(const ClusterMap& map, EndState end_state,
   }
 }
 
+BarrierState BarrierState::SelectIncarnations(
+    const ClusterMap& map, EndState end_state,
+    const std::function<bool(const IncarnationRecord&)>& is_participant) {
+  BarrierState state(map, end_state);
+  std::erase_if(state.pending_, [&](Incarnation incarnation) {
+    return !is_participant(map.incarnations.at(incarnation));
+  });
+  return state;
+}
+
 void BarrierState::ApplyMap(const ClusterMap& map) {
   has_missing_answer_ |= std::erase_if(pending_, [&](Incarnation incarnation) {
                            return HasEnded(map, incarnation);

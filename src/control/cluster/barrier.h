@@ -25,10 +25,17 @@ class BarrierState {
   BarrierState(const ClusterMap& map, EndState end_state,
                const std::function<bool(const NodeRecord&)>& is_participant = {});
 
+  // The participants are those that `is_participant` accepts by their records.
+  static BarrierState SelectIncarnations(
+      const ClusterMap& map, EndState end_state,
+      const std::function<bool(const IncarnationRecord&)>& is_participant);
+
   // Returns false unless `incarnation` was pending.
   bool RecordAnswer(Incarnation incarnation) { return pending_.erase(incarnation) > 0; }
   void ApplyMap(const ClusterMap& map);
 
+  // Whether the end state replaces the answer of `incarnation`.
+  bool HasEnded(const ClusterMap& map, Incarnation incarnation) const;
   const std::set<Incarnation>& GetPending() const { return pending_; }
   // Whether the end state has replaced the answer of a participant.
   bool HasMissingAnswer() const { return has_missing_answer_; }
@@ -36,8 +43,6 @@ class BarrierState {
   std::string DescribePending(const ClusterMap& map) const;
 
  private:
-  bool HasEnded(const ClusterMap& map, Incarnation incarnation) const;
-
   EndState end_state_;
   std::set<Incarnation> pending_;
   bool has_missing_answer_ = false;

@@ -1,7 +1,10 @@
-// What a node's log may change. The active controller holds it, so that a new lock master need not
-// wait for a fenced node whose log is unavailable. See docs/locks.md#footprints.
+// What a node's log may change, and which groups it has used. Other nodes hold that, so that a new
+// lock master need not wait for a node that has nothing to report. See docs/locks.md#footprints.
 #pragma once
 
+#include <algorithm>
+#include <iterator>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -24,13 +27,21 @@ struct Footprint {
   std::vector<BlockNumber> intent_locks;
 
   size_t CountEntries() const { return ranges.size() + intent_locks.size(); }
+  Footprint SelectGroup(GroupId group) const {
+    Footprint part;
+    std::ranges::copy_if(ranges, std::back_inserter(part.ranges),
+                         [group](BlockRange range) { return GetGroupId(range.first) == group; });
+    std::ranges::copy_if(intent_locks, std::back_inserter(part.intent_locks),
+                         [group](BlockNumber name) { return GetGroupId(name) == group; });
+    return part;
+  }
 };
 
+// Below kFootprintWitnessFeatureLevel, the active controller holds the footprints.
 // Answered with the id of the controller's term. Only if that is `term_id` has the request taken
 // effect; otherwise the term was current at some time during the call.
 struct DeclareFootprintRequest {
   static constexpr rpc::MethodId kMethod = 60;
-  static constexpr size_t kBaseFieldCount = 5;
   using Response = uint64_t;
 
   uint64_t term_id = 0;
@@ -38,7 +49,6 @@ struct DeclareFootprintRequest {
   uint64_t sequence = 0;               // Increases with each request of an incarnation.
   bool is_addition = false;            // Otherwise it replaces the sender's footprint.
   std::optional<Footprint> footprint;  // Unset if the log may change anything.
-  std::vector<Incarnation> witnesses;  // See member/footprint_witness.h.
 };
 
 struct FencedFootprint {
@@ -47,9 +57,7 @@ struct FencedFootprint {
   Incarnation incarnation = 0;
   uint64_t join_id = 0;
   Footprint footprint;
-  // Of its latest declaration. If there are witnesses, it is valid only once one has confirmed it.
-  uint64_t sequence = 0;
-  std::vector<Incarnation> witnesses;
+  std::vector<Incarnation> witnesses;  // If there are any, they have the footprint instead.
 };
 
 // Answered for the fenced incarnations whose footprints are known, with the entries in `group`.
@@ -60,22 +68,69 @@ struct ListFencedFootprintsRequest {
   GroupId group = 0;
 };
 
-// To a witness: the sender's declarations before `min_valid_sequence` no longer cover its log.
-struct InvalidateFootprintRequest {
-  static constexpr rpc::MethodId kMethod = 62;
-  using Response = rpc::EmptyResponse;
+// What an incarnation stores at its witnesses. An unset field means "anything".
+struct FootprintImage {
+  static constexpr size_t kWordBitCount = 64;
 
-  Incarnation witness = 0;
-  uint64_t min_valid_sequence = 0;
+  std::optional<Footprint> footprint;
+  // A bit for each group in which it has logged metadata, or may hold a lock.
+  std::optional<std::vector<uint64_t>> used_groups;
+
+  void AddGroup(GroupId group) {
+    used_groups->resize(std::max(used_groups->size(), (group / kWordBitCount) + 1));
+    (*used_groups)[group / kWordBitCount] |= uint64_t{1} << (group % kWordBitCount);
+  }
+  bool MayHaveUsed(GroupId group) const {
+    return !used_groups ||
+           (group / kWordBitCount < used_groups->size() &&
+            (((*used_groups)[group / kWordBitCount] >> (group % kWordBitCount)) & 1) != 0);
+  }
 };
 
-// Answered with the highest `min_valid_sequence` that the fenced `owner` has sent, or 0.
-struct CheckFootprintRequest {
+// To a witness. Answered with the latest epoch of a node that has read the sender's image. The
+// sender installs it before it relies on `image`, so it uses no master that a reader has replaced.
+struct StoreFootprintRequest {
+  static constexpr rpc::MethodId kMethod = 62;
+  using Response = Epoch;
+
+  Incarnation witness = 0;
+  uint64_t sequence = 0;  // Increases with each request of an incarnation.
+  FootprintImage image;
+};
+
+// To a witness of `owner`.
+struct ReadFootprintRequest {
   static constexpr rpc::MethodId kMethod = 63;
-  using Response = uint64_t;
+  struct Response {
+    std::vector<GroupId> unused_groups;
+    std::optional<Footprint> footprint;  // Only of a fenced owner, and for a single group.
+  };
 
   Incarnation witness = 0;
   Incarnation owner = 0;
+  std::vector<GroupId> groups;
+};
+
+// To the controller, like a DeclareFootprintRequest, whose footprint it also removes.
+struct SetWitnessesRequest {
+  static constexpr rpc::MethodId kMethod = 64;
+  struct Response {
+    uint64_t term_id = 0;
+    Epoch epoch = 0;  // No node with a later one has been told of an omitted witness by this term.
+  };
+
+  uint64_t term_id = 0;
+  uint64_t join_id = 0;
+  uint64_t sequence = 0;
+  std::vector<Incarnation> witnesses;
+};
+
+// To the controller. Answered for those of `owners` that have witnesses.
+struct ListWitnessesRequest {
+  static constexpr rpc::MethodId kMethod = 65;
+  using Response = std::map<Incarnation, std::vector<Incarnation>>;
+
+  std::vector<Incarnation> owners;
 };
 
 }  // namespace wutong::cluster

@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <set>
 
+#include "cluster/member/footprint_tracker.h"
 #include "cluster/retry_backoff.h"
 #include "runtime/combinators.h"
 
@@ -276,6 +277,8 @@ Task<FileLockClient::ConflictResponse> FileLockClient::CallMaster(Request reques
                           group = GetGroupId(request.inode)]() -> const cluster::GroupRecord& {
     return membership_.GetMap().groups.at(group);
   };
+  cluster::FootprintTracker& footprint = membership_.GetFootprint();
+  footprint.AddGroup(GetGroupId(request.inode));
   for (;;) {
     if (const std::optional<NodeId> master = get_group().GetPrimary()) {
       request.primary_epoch = get_group().primary_epoch;
@@ -283,7 +286,10 @@ Task<FileLockClient::ConflictResponse> FileLockClient::CallMaster(Request reques
         request.failed_call_count = failed_call_count_;
       }
       const Result<ConflictResponse> response = co_await membership_.Call(*master, request);
-      // This node may have reported to the next master without the grant.
+      if (IsRuleEnabled("group_is_declared_before_use")) {
+        co_await footprint.WaitUntilGroupIsDeclared(GetGroupId(request.inode));
+      }
+      // The next master may have skipped this node, or have its report without the grant.
       if (get_group().primary_epoch != request.primary_epoch) continue;
       if (response) co_return *response;
       if (response.error().code == ErrorCode::kConflict) continue;

@@ -1,6 +1,6 @@
 #include "file_lock/file_lock_master.h"
 
-#include "cluster/retry_backoff.h"
+#include "cluster/member/footprint_witness.h"
 #include "runtime/combinators.h"
 
 namespace wutong::file_lock {
@@ -12,7 +12,9 @@ constexpr Duration kMaxWaitTime = 10s;
 constexpr Duration kMaxRepeatDelay = 5s;
 // The time that a woken waiter has to request its lock before later waiters may.
 constexpr Duration kReservationTime = 50ms;
-constexpr Duration kReportRetryInterval = 50ms;
+// Between the queries for the groups of the clients that have not reported.
+constexpr Duration kMinQueryDelay = 100ms;
+constexpr Duration kMaxQueryDelay = 1s;
 
 }  // namespace
 
@@ -159,34 +161,43 @@ void FileLockMaster::StartMissingTerms() {
 }
 
 Task<> FileLockMaster::RebuildTerms(Terms terms) {
-  std::vector<Task<>> reports;
-  if (IsRuleEnabled("file_lock_reports")) {
-    for (const auto& [client, record] : membership_.GetMap().incarnations) {
-      reports.push_back(CollectReport(client, terms));
+  ReportRequest request;
+  for (const auto& [group, term] : terms) request.groups.push_back(group);
+  const auto apply_report = [&](Incarnation client, ReportRequest::Response report) {
+    if (!membership_.GetMap().IsLive(client)) return;
+    for (auto& [inode, ranges] : report.locks_by_inode) {
+      // A term that has skipped the client has granted these locks itself.
+      const auto term = terms.find(GetGroupId(inode));
+      if (term == terms.end() || term->second->is_rebuilt) continue;
+      GetInodeLocks(*term->second, inode)->ranges_by_holder[client] = std::move(ranges);
     }
+  };
+  if (IsRuleEnabled("file_lock_reports")) {
+    cluster::BarrierState reports(membership_.GetMap(), cluster::EndState::kFenced);
+    TaskScope queries(membership_.GetLoop());
+    queries.Spawn(SkipNonUsers(terms, reports));
+    co_await cluster::RunBarrier<ReportRequest>(membership_, reports, request,
+                                                rpc::Channel::kForeground, apply_report);
   }
-  co_await WhenAll(std::move(reports));
   for (const auto& [group, term] : terms) term->is_rebuilt = true;
   term_changed_.NotifyAll();
 }
 
-Task<> FileLockMaster::CollectReport(Incarnation client, const Terms& terms) {
-  ReportRequest request;
-  for (const auto& [group, term] : terms) request.groups.push_back(group);
-  const cluster::ClusterMap& map = membership_.GetMap();
-  for (cluster::RetryBackoff backoff(membership_, kReportRetryInterval); map.IsLive(client);) {
-    auto report = co_await membership_.Call(map.incarnations.at(client).node, request);
-    if (!report) {
-      co_await backoff.WaitForRetry();
-      continue;
+// Ends the rebuild of each term whose group no pending client has ever used.
+Task<> FileLockMaster::SkipNonUsers(const Terms& terms, const cluster::BarrierState& reports) {
+  std::vector<GroupId> groups;
+  for (const auto& [group, term] : terms) groups.push_back(group);
+  for (Duration delay = kMinQueryDelay;; delay = std::min(2 * delay, kMaxQueryDelay)) {
+    co_await Sleep(delay);
+    const std::set<Incarnation>& pending = reports.GetPending();
+    auto unused_groups =
+        co_await cluster::ListUnusedGroups(membership_, {pending.begin(), pending.end()}, groups);
+    for (const auto& [group, term] : terms) {
+      term->is_rebuilt |= std::ranges::all_of(pending, [&](Incarnation client) {
+        return std::ranges::count(unused_groups[client], group) > 0;
+      });
     }
-    if (!map.IsLive(client)) break;
-    for (auto& [inode, ranges] : report->locks_by_inode) {
-      const auto term = terms.find(GetGroupId(inode));
-      if (term == terms.end()) continue;
-      GetInodeLocks(*term->second, inode)->ranges_by_holder[client] = std::move(ranges);
-    }
-    break;
+    term_changed_.NotifyAll();
   }
 }
 

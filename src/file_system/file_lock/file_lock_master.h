@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster/barrier.h"
 #include "cluster/map/reservation_index.h"
 #include "cluster/membership.h"
 #include "file_lock/messages.h"
@@ -10,7 +11,7 @@
 namespace wutong::file_lock {
 
 // Arbitrates the file locks of the inodes in the groups whose primary is this node. The state is
-// in memory only. The first request for a group rebuilds it from every live node's report, so a
+// in memory only. The first request for a group rebuilds it from the live nodes' reports, so a
 // cluster that uses no file locks sends no message for them. Destroy it after the membership's
 // scope is closed.
 class FileLockMaster {
@@ -63,7 +64,7 @@ class FileLockMaster {
                                                   std::optional<LockedRange> range);
   void StartMissingTerms();
   Task<> RebuildTerms(Terms terms);
-  Task<> CollectReport(Incarnation client, const Terms& terms);
+  Task<> SkipNonUsers(const Terms& terms, const cluster::BarrierState& reports);
   void HandleMapChange();
   static std::shared_ptr<InodeLocks> GetInodeLocks(Term& term, BlockNumber inode);
   // Erases the entry of `inode` if it has no holder, reservation or handler.

@@ -13,6 +13,15 @@ constexpr size_t kMinLargePageSize = 8 * kKiB;
 constexpr Duration kFootprintDelay = 250ms;
 constexpr Duration kMaxFootprintRetryDelay = 1min;
 
+cluster::BarrierState ListRequiredReports(const Mastership& mastership) {
+  const cluster::ClusterMap& map = mastership.membership.GetMap();
+  return cluster::BarrierState::SelectIncarnations(
+      map, cluster::EndState::kReplayed, [&](const cluster::IncarnationRecord& record) {
+        return IsReportRequired(map.groups[mastership.group], record) &&
+               IsRuleEnabled("rebuild_waits_for_reports");
+      });
+}
+
 }  // namespace
 
 GroupMaster::GroupMaster(std::shared_ptr<Mastership> mastership, block::BlockClient& block_client,
@@ -21,16 +30,12 @@ GroupMaster::GroupMaster(std::shared_ptr<Mastership> mastership, block::BlockCli
       block_client_(block_client),
       stalled_recovery_timeout_(stalled_recovery_timeout),
       table_(std::make_shared<LockTable>(mastership_)),
-      collector_(std::make_shared<BlockCollector>(mastership_, table_)) {}
+      collector_(std::make_shared<BlockCollector>(mastership_, table_)),
+      reports_(ListRequiredReports(*mastership_)) {}
 
 void GroupMaster::Start() {
   const cluster::ClusterMap& map = mastership_->membership.GetMap();
   const cluster::GroupRecord& group = map.groups[mastership_->group];
-  for (const auto& [incarnation, record] : map.incarnations) {
-    if (IsReportRequired(group, record) && IsRuleEnabled("rebuild_waits_for_reports")) {
-      unreported_.insert(incarnation);
-    }
-  }
   may_have_stored_locks_ = group.primary_epoch != group.creation_epoch;
   ActivateIfRebuilt();
   HandleDepartures();
@@ -50,8 +55,8 @@ void GroupMaster::HandleDepartures() {
   table_->RemoveDepartedClients();
   collector_->RemoveDepartedClients();
   departed_.NotifyAll();
-  for (const Incarnation client : std::set(unreported_)) {
-    if (!map.MayHoldLocks(client)) CompleteReport(client);
+  for (const Incarnation client : std::set(GetUnreported())) {
+    if (reports_.HasEnded(map, client)) CompleteReport(client);
   }
   std::erase_if(fenced_, [&](Incarnation fenced) { return !map.MayHoldLocks(fenced); });
   // One task for each list, because a restart of the cluster fences every node at once.
@@ -60,8 +65,7 @@ void GroupMaster::HandleDepartures() {
   for (const auto& [incarnation, record] : map.incarnations) {
     if (record.state == cluster::IncarnationState::kFenced && !record.IsReplayed() &&
         fenced_.insert(incarnation).second && IsRuleEnabled("stored_locks")) {
-      (unreported_.contains(incarnation) ? unreported_fenced : reported_fenced)
-          .push_back(incarnation);
+      (IsUnreported(incarnation) ? unreported_fenced : reported_fenced).push_back(incarnation);
     }
   }
   if (!unreported_fenced.empty())
@@ -72,7 +76,7 @@ void GroupMaster::HandleDepartures() {
 }
 
 void GroupMaster::CompleteReport(Incarnation client) {
-  if (unreported_.erase(client) == 0) return;
+  if (!reports_.RecordAnswer(client)) return;
   if (has_requested_reports_) mastership_->EndWait(client);
   if (auto entry = pending_reports_.extract(client)) {
     PendingReport& report = entry.mapped();
@@ -88,7 +92,7 @@ void GroupMaster::CompleteReport(Incarnation client) {
 void GroupMaster::InheritTable(const std::vector<LockHolder>& holders) {
   if (has_table_ || mastership_->has_ended) return;
   for (const LockHolder& holder : holders) {
-    if (!unreported_.contains(holder.client)) continue;
+    if (!IsUnreported(holder.client)) continue;
     table_->AddHolder(holder);
     pending_reports_[holder.client].inherited_names.push_back(holder.lock.name);
   }
@@ -103,7 +107,7 @@ void GroupMaster::InheritTable(const std::vector<LockHolder>& holders) {
 bool GroupMaster::RequestReports() {
   if (mastership_->has_ended) return false;
   bool has_live_client = false;
-  for (const Incarnation client : unreported_) {
+  for (const Incarnation client : GetUnreported()) {
     if (!has_requested_reports_) mastership_->BeginWait(client);
     mastership_->Send(client, RequestReportMessage{});
     has_live_client |= mastership_->membership.GetMap().IsLive(client);
@@ -113,7 +117,7 @@ bool GroupMaster::RequestReports() {
 }
 
 void GroupMaster::ActivateIfRebuilt() {
-  if (!unreported_.empty()) return;
+  if (!GetUnreported().empty()) return;
   rebuilt_.Set();
   Activate();
 }
@@ -127,23 +131,23 @@ void GroupMaster::Activate() {
 // Uses the locks that an earlier master stored for each of `incarnations` in place of its report.
 Task<> GroupMaster::LoadFencedLocks(Self /*self*/, std::vector<Incarnation> incarnations) {
   for (const Incarnation fenced : incarnations) {
-    if (!unreported_.contains(fenced)) continue;
+    if (!IsUnreported(fenced)) continue;
     const auto locks = co_await LoadStoredLocks(*mastership_, fenced);
     if (mastership_->has_ended) co_return;
-    if (!locks || !unreported_.contains(fenced)) continue;
+    if (!locks || !IsUnreported(fenced)) continue;
     pending_reports_[fenced].locks = *locks;
     CompleteReport(fenced);
   }
-  if (const cluster::FootprintTracker& tracker = mastership_->membership.GetFootprint();
-      tracker.IsStarted() || tracker.ShouldStart(mastership_->membership.GetMap())) {
+  if (mastership_->membership.GetFootprint().MayHaveDeclarations(
+          mastership_->membership.GetMap())) {
     co_await LoadFencedFootprints(std::move(incarnations));
   }
 }
 
-// Uses the footprint of each of `incarnations` in place of its report, if the controller has it.
+// Uses the footprint of each of `incarnations` in place of its report, if it is known.
 Task<> GroupMaster::LoadFencedFootprints(std::vector<Incarnation> incarnations) {
   const auto is_awaited = [this](Incarnation fenced) {
-    return !mastership_->has_ended && !has_table_ && unreported_.contains(fenced);
+    return !mastership_->has_ended && !has_table_ && IsUnreported(fenced);
   };
   cluster::Membership& membership = mastership_->membership;
   // This node may have just joined, and the controller or the witnesses may not answer at first.
@@ -157,11 +161,13 @@ Task<> GroupMaster::LoadFencedFootprints(std::vector<Incarnation> incarnations) 
     for (const cluster::FencedFootprint& entry : *footprints) {
       const Incarnation fenced = entry.incarnation;
       if (!std::ranges::binary_search(incarnations, fenced) || !is_awaited(fenced) ||
-          membership.GetMap().incarnations.at(fenced).join_id != entry.join_id ||
-          !co_await cluster::ConfirmFootprint(membership, entry) || !is_awaited(fenced)) {
+          membership.GetMap().incarnations.at(fenced).join_id != entry.join_id) {
         continue;
       }
-      const auto& [ranges, intent_locks] = entry.footprint;
+      const std::optional<cluster::Footprint> footprint =
+          co_await cluster::ReadFencedFootprint(membership, entry, mastership_->group);
+      if (!footprint || !is_awaited(fenced)) continue;
+      const auto& [ranges, intent_locks] = *footprint;
       if (IsRuleEnabled("footprint_blocks_ranges")) table_->BlockRanges(fenced, ranges);
       std::vector<HeldLock>& locks = pending_reports_[fenced].locks;
       for (const BlockNumber name : intent_locks) locks.push_back({name, kModeIX});
@@ -174,6 +180,11 @@ Task<> GroupMaster::LoadFencedFootprints(std::vector<Incarnation> incarnations) 
 // Stores the locks of those of `incarnations` whose recovery stalls.
 Task<> GroupMaster::StoreFencedLocks(Self /*self*/, std::vector<Incarnation> incarnations) {
   co_await Sleep(stalled_recovery_timeout_);
+  if (mastership_->has_ended || fenced_.empty()) co_return;
+  // The next master then needs this node's report; see CleanUpStoredLocks.
+  cluster::FootprintTracker& footprint = mastership_->membership.GetFootprint();
+  footprint.AddGroup(mastership_->group);
+  co_await footprint.WaitUntilGroupIsDeclared(mastership_->group);
   for (const Incarnation fenced : incarnations) {
     if (mastership_->has_ended || !fenced_.contains(fenced)) continue;
     co_await StoreLocks(*mastership_, block_client_, fenced, table_->ListHeldLocks(fenced));
@@ -196,7 +207,7 @@ std::optional<Task<>> GroupMaster::HandleMessage(Incarnation client, ClientBody&
   if (auto* stage = std::get_if<StageMessage>(&body)) {
     return StageBlock(shared_from_this(), client, std::move(stage->block));
   }
-  if (unreported_.contains(client)) {
+  if (IsUnreported(client)) {
     HandleMessageBeforeReport(client, body);
   } else if (const auto* request = std::get_if<AcquireMessage>(&body)) {
     table_->Acquire(client, *request);
@@ -231,7 +242,7 @@ void GroupMaster::HandleMessageBeforeReport(Incarnation client, ClientBody& body
 
 // Such a client may not know this master yet, and would drop its CollectMessage.
 Task<> GroupMaster::WaitForReportsOfWriters(BlockRange range) {
-  const auto is_unreported = [this](Incarnation client) { return unreported_.contains(client); };
+  const auto is_unreported = [this](Incarnation client) { return IsUnreported(client); };
   while (!mastership_->has_ended &&
          std::ranges::any_of(table_->ListWriters(range, /*excluded=*/0), is_unreported)) {
     co_await report_completed_.Wait();
@@ -302,7 +313,7 @@ void GroupMaster::SendPage(Incarnation client, RequestId id, Result<ScanPage> pa
 
 LockStatus GroupMaster::GetStatus(BlockNumber name, std::optional<uint64_t> refresh_size) const {
   LockStatus status = table_->GetStatus(name, refresh_size);
-  if (!has_table_) status.unreported.assign(unreported_.begin(), unreported_.end());
+  if (!has_table_) status.unreported.assign(GetUnreported().begin(), GetUnreported().end());
   if (const Incarnation blocker = table_->FindBlocker({name})) status.unreported.push_back(blocker);
   return status;
 }

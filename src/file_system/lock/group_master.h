@@ -5,6 +5,7 @@
 #include <set>
 
 #include "block/block_client.h"
+#include "cluster/barrier.h"
 #include "lock/block_collector.h"
 #include "lock/lock_table.h"
 
@@ -26,6 +27,7 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   void CompleteReport(Incarnation client);
   // Asks the live clients that have not reported. Returns false if there are none.
   bool RequestReports();
+  const std::set<Incarnation>& GetUnreported() const { return reports_.GetPending(); }
   bool IsRebuilt() const { return rebuilt_.IsSet(); }
   // Starts to serve with the final `holders` of the previous master, whose staged blocks must be
   // staged here. Each client's report replaces its entries.
@@ -50,6 +52,7 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
     std::vector<ClientBody> postponed_requests;
   };
 
+  bool IsUnreported(Incarnation client) const { return GetUnreported().contains(client); }
   void Spawn(Task<> task) { mastership_->membership.GetScope().Spawn(std::move(task)); }
   Task<> StageBlock(Self self, Incarnation writer, Block block);
   Task<> ServeRead(Self self, Incarnation client, ReadMessage read);
@@ -71,7 +74,7 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   Duration stalled_recovery_timeout_;
   std::shared_ptr<LockTable> table_;
   std::shared_ptr<BlockCollector> collector_;
-  std::set<Incarnation> unreported_;
+  cluster::BarrierState reports_;
   std::map<Incarnation, PendingReport> pending_reports_;
   Condition report_completed_;
   Condition departed_;  // Also notified when the mastership ends.

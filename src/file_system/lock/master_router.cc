@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "cluster/cluster_scale.h"
+#include "cluster/member/footprint_tracker.h"
 #include "lock/report_collection.h"
 
 namespace wutong::lock {
@@ -98,6 +99,13 @@ void MasterRouter::Send(GroupId group, ClientBody body, Urgency urgency) {
   // A map observer that precedes this one may send before the new epoch is recorded here. Its
   // message then names the old epoch, so the master drops it and it is not applied twice.
   if (group >= primary_epochs_.size()) return;
+  // The declaration shares the request's round trip.
+  if (const auto* read = std::get_if<ReadMessage>(&body);
+      read != nullptr ? !read->acquires_if_absent : std::holds_alternative<ScanMessage>(body)) {
+    footprint_.AddGroupForRead(group);
+  } else if (!std::holds_alternative<ReportMessage>(body)) {
+    footprint_.AddGroup(group);
+  }
   if (StreamToMaster* stream = FindMasterStream(group)) {
     ++message_count_;
     stream->Send({group, primary_epochs_[group], std::move(body)}, urgency);
@@ -137,6 +145,27 @@ Task<Result<ScanPage>> MasterRouter::Scan(ScanMessage scan) {
 }
 
 void MasterRouter::HandleMessage(MasterMessage&& message) {
+  const GroupId group = message.group;
+  if ((footprint_.IsGroupDeclared(group) && !postponed_messages_.contains(group)) ||
+      !IsRuleEnabled("group_is_declared_before_use")) {
+    return DispatchMessage(std::move(message));
+  }
+  const auto [messages, is_first] = postponed_messages_.try_emplace(group);
+  messages->second.push_back(std::move(message));
+  if (is_first) membership_.GetScope().Spawn(DispatchWhenDeclared(group));
+}
+
+// If a new master has skipped this node's report, this node knows that master by then, and so drops
+// the messages of the former one.
+Task<> MasterRouter::DispatchWhenDeclared(GroupId group) {
+  co_await footprint_.WaitUntilGroupIsDeclared(group);
+  for (auto& messages = postponed_messages_.at(group); !messages.empty(); messages.pop_front()) {
+    DispatchMessage(std::move(messages.front()));
+  }
+  postponed_messages_.erase(group);
+}
+
+void MasterRouter::DispatchMessage(MasterMessage&& message) {
   if (!IsCurrent(message.group, message.primary_epoch) && IsRuleEnabled("mastership_epoch")) return;
   if (auto* grant = std::get_if<GrantMessage>(&message.body)) {
     listener_.OnGrant(std::move(*grant), std::nullopt);

@@ -64,6 +64,8 @@ class MasterRouter {
   std::shared_ptr<PendingRead> StartRead(RequestId id, GroupId group, ClientBody request);
 
   void HandleMessage(MasterMessage&& message);
+  Task<> DispatchWhenDeclared(GroupId group);
+  void DispatchMessage(MasterMessage&& message);
   void HandleReadResult(ReadResultMessage result);
   Task<> AnswerCollect(GroupId group, Epoch primary_epoch, CollectMessage collect);
 
@@ -76,6 +78,7 @@ class MasterRouter {
   void ResendRelayedReport(GroupId group);
 
   cluster::Membership& membership_;
+  cluster::FootprintTracker& footprint_ = membership_.GetFootprint();
   LockOwner& owner_;
   Listener& listener_;
   RequestId last_request_id_ = 0;
@@ -85,6 +88,8 @@ class MasterRouter {
   Epoch last_epoch_ = 0;
   bool is_starting_reports_ = false;
   int reader_credit_ = 0;
+  // From the masters of the groups whose first use is not declared yet.
+  std::map<GroupId, std::deque<MasterMessage>> postponed_messages_;
   // Of the latest calls to remote masters; the oldest is first.
   std::deque<TimePoint> call_times_;
   // An entry stays until it is answered, even if its caller is cancelled, since it may be granted.

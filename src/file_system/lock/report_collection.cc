@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/member/footprint_witness.h"
 #include "runtime/combinators.h"
 
 namespace wutong::lock {
@@ -30,8 +31,33 @@ bool ApplyReports(cluster::Membership& membership, const cluster::CollectedEmpty
   });
 }
 
+// A live client that has never used a group would send an empty report, but it may be silent.
+Task<> SkipNonUsers(cluster::Membership& membership, GroupMasters masters) {
+  std::set<Incarnation> clients;
+  std::vector<GroupId> groups;
+  for (const auto& [group, master] : masters) {
+    if (master->IsRebuilt()) continue;
+    groups.push_back(group);
+    clients.insert(master->GetUnreported().begin(), master->GetUnreported().end());
+  }
+  std::erase_if(clients, [&](Incarnation client) { return !membership.GetMap().IsLive(client); });
+  const auto groups_by_client = co_await cluster::ListUnusedGroups(
+      membership, {clients.begin(), clients.end()}, std::move(groups));
+  for (const auto& [client, unused_groups] : groups_by_client) {
+    for (const auto& [group, master] : masters) {
+      if (master->IsRebuilt() || !master->GetUnreported().contains(client) ||
+          std::ranges::count(unused_groups, group) == 0) {
+        continue;
+      }
+      ++membership.GetLoop().GetMetrics().GetValue("lock_skipped_reports_total");
+      master->CompleteReport(client);
+    }
+  }
+}
+
 Task<> CollectRelayedReports(cluster::Membership& membership, Epoch primary_epoch,
                              const GroupMasters& masters, Duration retry_interval) {
+  TaskScope queries(membership.GetLoop());
   for (;; co_await Sleep(retry_interval)) {
     std::vector<GroupId> groups;
     for (const auto& [group, master] : masters) {
@@ -40,6 +66,7 @@ Task<> CollectRelayedReports(cluster::Membership& membership, Epoch primary_epoc
     if (groups.empty()) co_return;
     const auto reports = co_await membership.CollectEmptyReports(primary_epoch, std::move(groups));
     if (reports && ApplyReports(membership, *reports, masters)) co_return;
+    if (reports) queries.Spawn(SkipNonUsers(membership, masters));
   }
 }
 
@@ -63,8 +90,11 @@ Task<> CollectReports(cluster::Membership& membership, Epoch primary_epoch, Grou
     co_await Sleep(request_interval);
   }
   // A request is dropped by a client that has not installed `primary_epoch` yet.
-  for (; !masters.empty(); co_await Sleep(request_interval)) {
+  while (!masters.empty()) {
     std::erase_if(masters, [](const auto& entry) { return !entry.second->RequestReports(); });
+    TaskScope query(membership.GetLoop());
+    query.Spawn(SkipNonUsers(membership, masters));
+    co_await Sleep(request_interval);
   }
 }
 

@@ -4,6 +4,7 @@
 #include "cluster/member/operator_client.h"
 
 #include "cluster/map/map_lineage.h"
+#include "fs/layout_validation.h"
 #include "runtime/combinators.h"
 #include "usage/quota_service.h"
 #include "usage/usage_scan.h"
@@ -66,6 +67,13 @@ Result<> CheckPositionIsInHistory(const fs::HistoryPosition& position,
                    "the cluster was restored to a state before epoch {} or tick {}, which the "
                    "mount has used, so its open files are invalid",
                    position.epoch, position.tick);
+}
+
+// Takes no lock, so that a new master of the root's group does not wait for an unused mount.
+Task<Result<>> ReadRootDirectory(fs::NodeFileSystem& file_system) {
+  const Block root = CO_TRY(co_await file_system.ReadMetadataBlock(fs::kRootInode));
+  std::ignore = CO_TRY(fs::DecodeStructure<fs::Inode>(root.data));
+  co_return {};
 }
 
 }  // namespace
@@ -213,8 +221,8 @@ Task<> Node::RunAndRecordFailure() {
 }
 
 Task<> Node::DetectReadiness() {
-  Result<fs::Attributes> root;
-  while (!(root = co_await file_system_->GetAttributes(fs::kRootInode))) {
+  Result<> root;
+  while (!(root = co_await ReadRootDirectory(*file_system_))) {
     Log(LogLevel::kError, "cannot read the root directory: errno={} {}", root.error().posix_errno,
         root.error().message);
     co_await Sleep(5s);

@@ -42,7 +42,9 @@ bool SendRequest(sim::SimulatedFarm& farm, FuzzInput& input) {
   constexpr bool kIsForController =
       Request::kMethod <= cluster::CollectEmptyReportsRequest::kMethod ||
       std::is_same_v<Request, cluster::DeclareFootprintRequest> ||
-      std::is_same_v<Request, cluster::ListFencedFootprintsRequest>;
+      std::is_same_v<Request, cluster::ListFencedFootprintsRequest> ||
+      std::is_same_v<Request, cluster::SetWitnessesRequest> ||
+      std::is_same_v<Request, cluster::ListWitnessesRequest>;
   const size_t index = kIsForController ? farm.FindActiveController().value_or(1) : 1;
   if (!farm.IsReady(0) || !farm.IsReady(index)) return false;
   cluster::Membership& sender = farm.GetMembership(0);
@@ -85,7 +87,8 @@ constexpr auto kRequestTypes = ListRequestTypes<
     usage::ScanUsageRequest, monitor::ActivityReportRequest, monitor::ClusterActivityRequest,
     fsck::DiscardLostRangesRequest, fs::QueryTimeRequest, fs::SettleTimeRequest,
     fs::EndEstimatesRequest, cluster::DeclareFootprintRequest, cluster::ListFencedFootprintsRequest,
-    cluster::InvalidateFootprintRequest, cluster::CheckFootprintRequest>();
+    cluster::StoreFootprintRequest, cluster::ReadFootprintRequest, cluster::SetWitnessesRequest,
+    cluster::ListWitnessesRequest>();
 
 rpc::HelloFrame GenerateHello(FuzzInput& input) {
   const Buffer message = input.ReadIndex(2) == 0

@@ -5,7 +5,7 @@
 namespace wutong::sim {
 namespace {
 
-// A node without a footprint declares no entry, so it waits for no declaration either.
+// A node without a footprint declares no entry.
 TEST(FootprintStartTest, NodeThatWritesAtOnceAfterItsJoinHasFootprint) {
   constexpr size_t kIndex = 3;
   FaultTestFarm farm({.footprint_min_disk_count = 0});
@@ -14,9 +14,9 @@ TEST(FootprintStartTest, NodeThatWritesAtOnceAfterItsJoinHasFootprint) {
   farm.Call(kIndex, &PathClient::WriteFile, "/first", "");
   farm.RunFor(2s);
   farm.Call(0, &PathClient::WriteFile, "/second", "");
-  const int64_t wait_count = farm.GetMetric(kIndex, "footprint_waits_total");
+  const int64_t declaration_count = farm.GetMetric(kIndex, "footprint_declarations_total");
   farm.Call(kIndex, &PathClient::Unlink, "/second");
-  EXPECT_GT(farm.GetMetric(kIndex, "footprint_waits_total"), wait_count);
+  EXPECT_GT(farm.GetMetric(kIndex, "footprint_declarations_total"), declaration_count);
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
 // A node loses power together with the other replica of its log, which is also a lock master.
 #include <gtest/gtest.h>
 
-#include "cluster/footprint.h"
+#include "cluster/member/footprint_tracker.h"
+#include "cluster/member/footprint_witness.h"
 #include "fs/layout.h"
 #include "sim/fault_test_fixture.h"
 #include "sim/scoped_old_feature_level.h"
@@ -13,13 +14,24 @@ class UnavailableLog {
  public:
   // The first three nodes are the controllers, and none of them is lost.
   static constexpr size_t kReader = 0;
+  static constexpr size_t kStorageNodeCount = 12;
 
-  explicit UnavailableLog(size_t min_disk_count = 0, bool changes_term = false, uint64_t seed = 1)
-      : farm_({.seed = seed,
-               .node_count = 12,
+  // With `defers_upgrade`, a further node without a disk keeps the feature level at 3.
+  explicit UnavailableLog(size_t min_disk_count = 0, bool changes_term = false, uint64_t seed = 1,
+                          bool defers_upgrade = false)
+      : old_level_(defers_upgrade ? std::make_unique<ScopedOldFeatureLevel>(3) : nullptr),
+        farm_({.seed = seed,
+               .node_count = kStorageNodeCount + (defers_upgrade ? 1 : 0),
+               .diskless_node_count = defers_upgrade ? 1U : 0U,
                .node = {.file_system = {.stripe_count = 2}},
                .footprint_min_disk_count = min_disk_count}) {
     farm_.RunFor(2s);
+    old_level_.reset();
+    for (size_t index = 0; defers_upgrade && index < kStorageNodeCount; ++index) {
+      farm_.KillNode(index);
+      farm_.StartNode(index);
+      CHECK(farm_.WaitUntilHealthy());
+    }
     if (changes_term) {
       const size_t controller = farm_.FindActiveController().value();
       farm_.KillAndRecover(controller, /*observer=*/3);
@@ -62,9 +74,27 @@ class UnavailableLog {
           std::ranges::all_of(directory.stripes, is_suitable) &&
           KeepsMaster(number) == loses_bucket_master &&
           KeepsMaster(bucket) != loses_bucket_master) {
+        last_blocks_ = directory.stripes;
+        last_blocks_.insert(last_blocks_.end(), {number, directory.time_range, bucket});
         return path + "/frame";
       }
     }
+  }
+
+  BlockNumber GetLastBucket() const { return last_blocks_.back(); }
+  bool HasMasterOfLastDirectory(std::optional<size_t> index) {
+    return std::ranges::any_of(last_blocks_,
+                               [&](BlockNumber block) { return GetMaster(block) == index; });
+  }
+
+  // Returns when the victim has installed the new level.
+  void FinishUpgrade() {
+    const cluster::ClusterMap& map = farm_.GetMembership(victim_).GetMap();
+    CHECK(map.feature_level < cluster::kFootprintWitnessFeatureLevel);
+    farm_.KillNode(kStorageNodeCount);
+    farm_.StartNode(kStorageNodeCount);
+    CHECK(farm_.GetSimulator().RunUntil(
+        [&] { return map.feature_level >= cluster::kFootprintWitnessFeatureLevel; }, 1min));
   }
 
   void CutPower() {
@@ -115,7 +145,9 @@ class UnavailableLog {
     return KeepsMaster(number) || !IsLost(farm_.ListReplicaIndexes(GetGroupId(number)).back());
   }
 
+  std::unique_ptr<ScopedOldFeatureLevel> old_level_;
   FaultTestFarm farm_;
+  std::vector<BlockNumber> last_blocks_;  // Of the last directory. Its bucket is last.
   size_t peer_ = 0;
   size_t victim_ = 0;
   size_t partner_ = 0;
@@ -169,6 +201,8 @@ TEST(FootprintTest, UnusedEntryExpires) {
     FaultTestFarm& farm = scenario.GetFarm();
     const std::string path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
     farm.Call(scenario.GetVictim(), &PathClient::WriteFile, path + ".part", "");
+    // A master would not wait for a node that has never used the bucket's group.
+    std::ignore = farm.TryCall(scenario.GetVictim(), &PathClient::GetAttributes, path);
     farm.Call(scenario.GetPeer(), &PathClient::Unlink, path + ".part");
     // Takes back any lock that the victim has cached.
     farm.Call(scenario.GetPeer(), &PathClient::WriteFile, path, "");
@@ -222,23 +256,37 @@ TEST(FootprintTest, PeerWaitsForLoggedEntry) {
 }
 
 TEST(FootprintTest, RecordWaitsForDeclaration) {
+  const ScopedOldFeatureLevel level(cluster::kFootprintWitnessFeatureLevel - 1);
   ExpectRuleIsNeeded("footprint_before_record",
                      [] { return ReadsAcknowledgedFiles(/*reaches_controller=*/false); });
 }
 
-// The victim starts a write into a directory that is new to it, and cannot reach the controller.
-class WriteWithoutController {
+// The victim prepares a write into a directory that is new to it.
+class FirstWrite {
  public:
-  explicit WriteWithoutController(uint64_t seed = 1)
-      : scenario_(/*min_disk_count=*/0, /*changes_term=*/false, seed) {
+  explicit FirstWrite(bool defers_upgrade = false)
+      : scenario_(/*min_disk_count=*/0, /*changes_term=*/false, /*seed=*/1, defers_upgrade) {
     farm_.Call(victim_, &PathClient::WriteFile, "/first", "");
-    path_ = scenario_.CreateDirectoryForFile(/*loses_bucket_master=*/true);
+    farm_.RunFor(25s);  // The footprint becomes bounded.
+    for (const Incarnation witness : GetTracker(victim_).ListOwnWitnesses()) {
+      const size_t index = farm_.GetIndex(farm_.GetLatestMap().incarnations.at(witness).node);
+      if (scenario_.IsBystander(index)) witness_ = index;
+    }
+    do {
+      path_ = scenario_.CreateDirectoryForFile(/*loses_bucket_master=*/true);
+    } while (scenario_.HasMasterOfLastDirectory(witness_));
+    bucket_ = scenario_.GetLastBucket();
     std::ignore = farm_.TryCall(victim_, &PathClient::GetAttributes, path_);
-    SetControllerBlocked(true);
-    write_ = farm_.StartCall(victim_, &PathClient::WriteFile, path_, "frame");
+    farm_.RunFor(10ms);
   }
 
+  void BlockController() { BlockLink(farm_.FindActiveController().value()); }
+  void BlockWitness() { BlockLink(witness_.value()); }
+  void HealLinks() { farm_.GetSimulator().GetNetwork().Heal(); }
+
+  // Starts the write.
   bool ReturnsWithin(Duration timeout) {
+    write_ = farm_.StartCall(victim_, &PathClient::WriteFile, path_, "frame");
     return farm_.GetSimulator().RunUntil([this] { return write_->has_value(); }, timeout);
   }
 
@@ -247,72 +295,142 @@ class WriteWithoutController {
     if (is_fence) scenario_.FenceVictim();
     const bool is_acknowledged = write_->has_value();
     if (!is_fence) scenario_.CutPower();
-    return ReadsFile() || !is_acknowledged;
+    const bool is_covered = IsBucketInEveryCopy();
+    const bool reads_file = ReadsFile();
+    return (is_covered && reads_file) || !is_acknowledged;
   }
 
   bool ReadsFile() {
-    SetControllerBlocked(false);
+    HealLinks();
     const auto read = farm_.StartCall(UnavailableLog::kReader, &PathClient::ReadFile, path_);
     if (!scenario_.ReturnsSoon(read)) scenario_.RestorePower();
     return farm_.WaitForCall(read) == "frame";
   }
 
-  void SetControllerBlocked(bool is_blocked) {
-    farm_.GetSimulator().GetNetwork().SetBlocked(farm_.GetMachine(victim_).GetNetwork(),
-                                                 farm_.GetMachine(controller_).GetNetwork(),
-                                                 is_blocked);
-  }
   UnavailableLog& GetScenario() { return scenario_; }
+  cluster::FootprintTracker& GetTracker(size_t index) {
+    return farm_.GetMembership(index).GetFootprint();
+  }
 
  private:
+  void BlockLink(size_t index) {
+    farm_.GetSimulator().GetNetwork().SetBlocked(farm_.GetMachine(victim_).GetNetwork(),
+                                                 farm_.GetMachine(index).GetNetwork(), true);
+  }
+
+  // A master uses whichever copy of the footprint it gets first.
+  bool IsBucketInEveryCopy() {
+    constexpr size_t kReader = UnavailableLog::kReader;
+    const GroupId group = GetGroupId(bucket_);
+    std::vector<cluster::FencedFootprint> copies;
+    for (cluster::FencedFootprint entry :
+         farm_.RunTask(kReader, GetTracker(kReader).ListFencedFootprints(group)).value()) {
+      if (entry.incarnation != incarnation_) continue;
+      if (entry.witnesses.empty()) copies.push_back(entry);
+      for (const Incarnation witness : std::exchange(entry.witnesses, {})) {
+        copies.emplace_back(entry).witnesses = {witness};
+      }
+    }
+    return std::ranges::all_of(copies, [&](const cluster::FencedFootprint& copy) {
+      const std::optional<cluster::Footprint> footprint = farm_.RunTask(
+          kReader, cluster::ReadFencedFootprint(farm_.GetMembership(kReader), copy, group));
+      return !footprint || std::ranges::any_of(footprint->ranges, [this](BlockRange range) {
+        return range.Contains(bucket_);
+      });
+    });
+  }
+
   UnavailableLog scenario_;
   FaultTestFarm& farm_ = scenario_.GetFarm();
   const size_t victim_ = scenario_.GetVictim();
-  const size_t controller_ = farm_.FindActiveController().value();
+  const Incarnation incarnation_ = farm_.GetMembership(victim_).GetIncarnation();
+  std::optional<size_t> witness_;
   std::string path_;
+  BlockNumber bucket_ = 0;
   PendingCall<void> write_;
 };
 
-TEST(FootprintTest, WitnessesReplaceSilentController) {
-  ExpectRuleIsNeeded("footprint_needs_witness", [] {
-    bool keeps_files = true;
-    for (uint64_t seed = 1; seed <= 4; ++seed) {
-      WriteWithoutController write(seed);
-      EXPECT_TRUE(write.ReturnsWithin(200ms));
-      keeps_files &= write.KeepsAcknowledgedFile();
-    }
-    return keeps_files;
+TEST(FootprintTest, FirstWriteCallsNoController) {
+  FirstWrite write;
+  FaultTestFarm& farm = write.GetScenario().GetFarm();
+  const auto count_calls = [&farm](rpc::MethodId method) {
+    return farm.SumMetric(fmt::format("rpc_method_{}_requests_total", method));
+  };
+  const int64_t store_count = count_calls(cluster::StoreFootprintRequest::kMethod);
+  const int64_t naming_count = count_calls(cluster::SetWitnessesRequest::kMethod);
+  EXPECT_TRUE(write.ReturnsWithin(20ms));
+  farm.RunFor(500ms);
+  EXPECT_GT(count_calls(cluster::StoreFootprintRequest::kMethod), store_count);
+  EXPECT_EQ(count_calls(cluster::SetWitnessesRequest::kMethod), naming_count);
+  EXPECT_EQ(count_calls(cluster::DeclareFootprintRequest::kMethod), 0);
+}
+
+TEST(FootprintTest, SilentControllerDelaysNoWrite) {
+  FirstWrite write;
+  write.BlockController();
+  EXPECT_TRUE(write.ReturnsWithin(20ms));
+  EXPECT_TRUE(write.KeepsAcknowledgedFile());
+}
+
+TEST(FootprintTest, RecordWaitsForEveryWitness) {
+  ExpectRuleIsNeeded("footprint_before_record", [] {
+    FirstWrite write;
+    write.BlockWitness();
+    write.ReturnsWithin(100ms);
+    return write.KeepsAcknowledgedFile();
   });
 }
 
-TEST(FootprintTest, InvalidationSurvivesCrashOrFenceAtEachStep) {
-  std::set<bool> outcomes;
-  for (Duration delay = 100ms; delay < 104ms; delay += 250us) {
-    for (const bool is_fence : {false, true}) {
-      WriteWithoutController write;
-      outcomes.insert(write.ReturnsWithin(delay));
-      EXPECT_TRUE(write.KeepsAcknowledgedFile(is_fence)) << "delay_us=" << delay / 1us;
-    }
-  }
-  EXPECT_EQ(outcomes.size(), 2U);
+TEST(FootprintTest, SilentWitnessLeavesThroughController) {
+  ExpectRuleIsNeeded("witness_leaves_through_controller", [] {
+    FirstWrite write;
+    write.BlockWitness();
+    write.BlockController();
+    write.ReturnsWithin(300ms);
+    return write.KeepsAcknowledgedFile();
+  });
 }
 
-TEST(FootprintTest, RestartedWitnessesConfirmNothing) {
-  WriteWithoutController write;
-  ASSERT_TRUE(write.ReturnsWithin(200ms));
+TEST(FootprintTest, DeclarationSurvivesCrashOrFenceAtEachStep) {
+  for (const bool has_silent_witness : {false, true}) {
+    Duration duration{};
+    const auto run_write = [&](Duration delay, bool is_fence) {
+      FirstWrite write;
+      if (has_silent_witness) write.BlockWitness();
+      const auto& simulator = write.GetScenario().GetFarm().GetSimulator();
+      const Duration start_time = simulator.GetTime();
+      const bool has_returned = write.ReturnsWithin(delay);
+      if (has_returned) duration = simulator.GetTime() - start_time;
+      EXPECT_TRUE(write.KeepsAcknowledgedFile(is_fence)) << "delay_us=" << delay / 1us;
+      return has_returned;
+    };
+    ASSERT_TRUE(run_write(300ms, /*is_fence=*/false));
+    for (Duration delay = std::max<Duration>(duration - 3ms, 0s); delay <= duration;
+         delay += 250us) {
+      for (const bool is_fence : {false, true}) run_write(delay, is_fence);
+    }
+  }
+}
+
+TEST(FootprintTest, RestartedWitnessesHaveNoFootprint) {
+  FirstWrite write;
+  ASSERT_TRUE(write.ReturnsWithin(20ms));
   write.GetScenario().CutPower();
   write.GetScenario().RestartBystanders();
   EXPECT_TRUE(write.ReadsFile());
 }
 
-TEST(FootprintTest, FootprintReturnsAfterInvalidation) {
-  WriteWithoutController write;
-  ASSERT_TRUE(write.ReturnsWithin(200ms));
-  write.SetControllerBlocked(false);
+TEST(FootprintTest, DismissedWitnessIsReplaced) {
+  FirstWrite write;
+  write.BlockWitness();
+  ASSERT_TRUE(write.ReturnsWithin(300ms));
   UnavailableLog& scenario = write.GetScenario();
+  EXPECT_EQ(write.GetTracker(scenario.GetVictim()).ListOwnWitnesses().size(), 2U);
+  write.HealLinks();
   FaultTestFarm& farm = scenario.GetFarm();
   const std::string path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);
-  farm.RunFor(35s);
+  farm.RunFor(15s);
+  EXPECT_EQ(write.GetTracker(scenario.GetVictim()).ListOwnWitnesses().size(), 3U);
   scenario.CutPower();
   EXPECT_TRUE(
       scenario.ReturnsSoon(farm.StartCall(scenario.GetPeer(), &PathClient::WriteFile, path, "")));
@@ -320,7 +438,24 @@ TEST(FootprintTest, FootprintReturnsAfterInvalidation) {
 
 TEST(FootprintTest, OldFeatureLevelWaitsForController) {
   const ScopedOldFeatureLevel level(cluster::kFootprintWitnessFeatureLevel - 1);
-  EXPECT_FALSE(WriteWithoutController().ReturnsWithin(500ms));
+  FirstWrite write;
+  write.BlockController();
+  EXPECT_FALSE(write.ReturnsWithin(500ms));
+}
+
+// The victim has its witnesses, but the controller still has its footprint of the earlier level.
+TEST(FootprintTest, ControllerDropsFootprintWhenLevelRises) {
+  ExpectRuleIsNeeded("controller_drops_footprint_first", [] {
+    FirstWrite write(/*defers_upgrade=*/true);
+    UnavailableLog& scenario = write.GetScenario();
+    scenario.FinishUpgrade();
+    write.BlockController();
+    const cluster::FootprintTracker& tracker = write.GetTracker(scenario.GetVictim());
+    EXPECT_TRUE(scenario.GetFarm().GetSimulator().RunUntil(
+        [&] { return !tracker.ListOwnWitnesses().empty(); }, 1s));
+    write.ReturnsWithin(20ms);
+    return write.KeepsAcknowledgedFile();
+  });
 }
 
 TEST(FootprintTest, ListingWaitsForLoggedEntry) {
@@ -339,7 +474,7 @@ TEST(FootprintTest, ListingWaitsForLoggedEntry) {
   });
 }
 
-TEST(FootprintTest, FewPublishesCallTheController) {
+TEST(FootprintTest, FewPublishesDeclareEntries) {
   UnavailableLog scenario;
   FaultTestFarm& farm = scenario.GetFarm();
   const std::string path = scenario.CreateDirectoryForFile(/*loses_bucket_master=*/true);

@@ -16,11 +16,11 @@ TEST(LargeFarmCampaignTest, FixedSeedsKeepPromisesAndReachEachMode) {
     for (const auto& [name, value] : result.counters) counters[name] += value;
   }
   SetLogLevel(LogLevel::kWarning);
-  for (const char* name :
-       {"block_busy_refusals_total", "block_piggybacked_blocks_total", "block_relayed_blocks_total",
-        "checked_command_sets", "footprint_declarations_total", "footprint_invalidations_total",
-        "fs_directories_striped_total", "fs_hinted_lookups_total", "granted_departures",
-        "terminations"}) {
+  for (const char* name : {"block_busy_refusals_total", "block_piggybacked_blocks_total",
+                           "block_relayed_blocks_total", "checked_command_sets",
+                           "footprint_declarations_total", "footprint_dismissed_witnesses_total",
+                           "footprint_group_declarations_total", "fs_directories_striped_total",
+                           "fs_hinted_lookups_total", "granted_departures", "terminations"}) {
     EXPECT_GT(counters[name], 0) << name;
     RecordProperty(name, counters[name]);
   }

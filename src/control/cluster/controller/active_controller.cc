@@ -142,6 +142,8 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
   Serve(&ActiveController::HandleCollectEmptyReports);
   Serve(&ActiveController::HandleDeclareFootprint);
   Serve(&ActiveController::HandleListFencedFootprints);
+  Serve(&ActiveController::HandleSetWitnesses);
+  Serve(&ActiveController::HandleListWitnesses);
 }
 
 template <typename Request>
@@ -741,8 +743,8 @@ Task<Result<CollectedEmptyReports>> ActiveController::HandleCollectEmptyReports(
 
 // Only a change of term needs a round. A later term knows no footprint until its node has left this
 // one, so what a controller accepts after the loss of its term misleads nobody.
-Task<Result<uint64_t>> ActiveController::HandleDeclareFootprint(rpc::CallHeader header,
-                                                                DeclareFootprintRequest request) {
+template <typename Request>
+Task<Result<uint64_t>> ActiveController::ApplyDeclaration(rpc::CallHeader header, Request request) {
   if (request.term_id != term_.GetId()) {
     co_await WaitForRound(/*is_urgent=*/true);
   } else if (IsLiveSender(header) &&
@@ -752,6 +754,29 @@ Task<Result<uint64_t>> ActiveController::HandleDeclareFootprint(rpc::CallHeader 
     co_return MakeFencedError(header);
   }
   co_return term_.GetId();
+}
+
+Task<Result<uint64_t>> ActiveController::HandleDeclareFootprint(rpc::CallHeader header,
+                                                                DeclareFootprintRequest request) {
+  return ApplyDeclaration(header, std::move(request));
+}
+
+rpc::ResponseTask<SetWitnessesRequest> ActiveController::HandleSetWitnesses(
+    rpc::CallHeader header, SetWitnessesRequest request) {
+  const uint64_t term_id = CO_TRY(co_await ApplyDeclaration(header, std::move(request)));
+  co_return SetWitnessesRequest::Response{term_id, term_.GetMap().epoch};
+}
+
+// A deposed controller would name witnesses that the owners have dismissed before the asker's
+// epoch.
+rpc::ResponseTask<ListWitnessesRequest> ActiveController::HandleListWitnesses(
+    rpc::CallHeader header, ListWitnessesRequest request) {
+  CO_TRY(CheckVerified());
+  if (header.epoch > term_.GetMap().epoch) {
+    co_return MakeError(ErrorCode::kUnavailable, "the controller has epoch {}, and the caller {}",
+                        term_.GetMap().epoch, header.epoch);
+  }
+  co_return footprints_.ListWitnesses(request.owners);
 }
 
 Task<Result<std::vector<FencedFootprint>>> ActiveController::HandleListFencedFootprints(

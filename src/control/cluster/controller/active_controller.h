@@ -60,6 +60,13 @@ class ActiveController {
                                                 DeclareFootprintRequest request);
   Task<Result<std::vector<FencedFootprint>>> HandleListFencedFootprints(
       rpc::CallHeader header, ListFencedFootprintsRequest request);
+  rpc::ResponseTask<SetWitnessesRequest> HandleSetWitnesses(rpc::CallHeader header,
+                                                            SetWitnessesRequest request);
+  rpc::ResponseTask<ListWitnessesRequest> HandleListWitnesses(rpc::CallHeader header,
+                                                              ListWitnessesRequest request);
+  // Returns the id of the term.
+  template <typename Request>
+  Task<Result<uint64_t>> ApplyDeclaration(rpc::CallHeader header, Request request);
 
   // Returns false if the node cannot join yet. The request has waited here for `delay`.
   Result<bool> MayAdmit(const JoinRequest& request, Duration delay);

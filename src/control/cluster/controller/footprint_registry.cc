@@ -6,7 +6,6 @@ void FootprintRegistry::ApplyDeclaration(Incarnation sender, DeclareFootprintReq
   auto& [sequence, footprint, witnesses] = declarations_[sender];
   if (request.sequence <= sequence) return;
   sequence = request.sequence;
-  witnesses = std::move(request.witnesses);
   if (!request.is_addition || !request.footprint) {
     footprint = std::move(request.footprint);
   } else if (footprint) {
@@ -17,19 +16,35 @@ void FootprintRegistry::ApplyDeclaration(Incarnation sender, DeclareFootprintReq
   if (footprint && footprint->CountEntries() > 2 * Footprint::kMaxEntryCount) footprint.reset();
 }
 
+void FootprintRegistry::ApplyDeclaration(Incarnation sender, SetWitnessesRequest request) {
+  Declaration& declaration = declarations_[sender];
+  if (request.sequence <= declaration.sequence) return;
+  declaration = {.sequence = request.sequence, .witnesses = std::move(request.witnesses)};
+}
+
+ListWitnessesRequest::Response FootprintRegistry::ListWitnesses(
+    const std::vector<Incarnation>& owners) const {
+  ListWitnessesRequest::Response witnesses_by_owner;
+  for (const Incarnation owner : owners) {
+    const auto entry = declarations_.find(owner);
+    if (entry != declarations_.end() && !entry->second.witnesses.empty()) {
+      witnesses_by_owner[owner] = entry->second.witnesses;
+    }
+  }
+  return witnesses_by_owner;
+}
+
 std::vector<FencedFootprint> FootprintRegistry::ListFencedFootprints(const ClusterMap& map,
                                                                      GroupId group) const {
   std::vector<FencedFootprint> footprints;
   for (const auto& [incarnation, declaration] : declarations_) {
-    if (!declaration.footprint || map.IsLive(incarnation) || !map.MayHoldLocks(incarnation))
+    const auto& [sequence, footprint, witnesses] = declaration;
+    if ((!footprint && witnesses.empty()) || map.IsLive(incarnation) ||
+        !map.MayHoldLocks(incarnation)) {
       continue;
-    Footprint part;
-    std::ranges::copy_if(declaration.footprint->ranges, std::back_inserter(part.ranges),
-                         [group](BlockRange range) { return GetGroupId(range.first) == group; });
-    std::ranges::copy_if(declaration.footprint->intent_locks, std::back_inserter(part.intent_locks),
-                         [group](BlockNumber name) { return GetGroupId(name) == group; });
-    footprints.push_back({incarnation, map.incarnations.at(incarnation).join_id, std::move(part),
-                          declaration.sequence, declaration.witnesses});
+    }
+    footprints.push_back({incarnation, map.incarnations.at(incarnation).join_id,
+                          footprint ? footprint->SelectGroup(group) : Footprint(), witnesses});
   }
   return footprints;
 }

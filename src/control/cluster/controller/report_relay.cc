@@ -6,6 +6,7 @@ namespace wutong::cluster {
 namespace {
 
 constexpr Duration kMaxCollectionTime = 500ms;
+constexpr Duration kMaxReportInterval = 100ms;
 constexpr Duration kReportLifetime = kMaxRelayTimeout + 10s;
 
 }  // namespace
@@ -20,6 +21,7 @@ Result<> ReportRelay::AddReport(Incarnation client, EmptyReport report) {
   entry.last_epoch = std::max(entry.last_epoch, report.last_epoch);
   entry.reports.emplace_back(loop_.GetTime() + kReportLifetime, std::move(report));
   entry.changed.NotifyAll();
+  last_report_time_ = loop_.GetTime();
   return {};
 }
 
@@ -29,11 +31,18 @@ Task<CollectedEmptyReports> ReportRelay::CollectReports(CollectEmptyReportsReque
   for (const auto& [incarnation, record] : map_.incarnations) {
     if (record.join_epoch < epoch) awaited.push_back(incarnation);
   }
-  const TimePoint deadline = loop_.GetTime() + kMaxCollectionTime;
+  const TimePoint start_time = loop_.GetTime();
+  const auto get_deadline = [&] {
+    // A repeated request, which follows the last report by that interval, waits the whole time.
+    const TimePoint early_deadline = last_report_time_ + kMaxReportInterval;
+    return std::min(start_time + kMaxCollectionTime,
+                    early_deadline > start_time ? early_deadline : TimePoint::max());
+  };
   for (const Incarnation client : awaited) {
     while (map_.IsLive(client) && clients_[client].last_epoch < epoch &&
-           loop_.GetTime() < deadline) {
-      co_await clients_[client].changed.WaitUntil(deadline);
+           loop_.GetTime() < get_deadline()) {
+      co_await clients_[client].changed.WaitUntil(
+          std::min(get_deadline(), loop_.GetTime() + kMaxReportInterval));
     }
   }
 

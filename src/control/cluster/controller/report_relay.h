@@ -17,6 +17,7 @@ class ReportRelay {
 
   Result<> AddReport(Incarnation client, EmptyReport report);
   // Waits, for a bounded time, until every live incarnation has reported on the request's epoch.
+  // Returns early when the reports stop arriving, so that the master learns who is silent.
   Task<CollectedEmptyReports> CollectReports(CollectEmptyReportsRequest request);
   // Drops the reports that no master waits for any more.
   void RemoveExpiredReports();
@@ -31,6 +32,7 @@ class ReportRelay {
   EventLoop& loop_;
   const ClusterMap& map_;
   std::map<Incarnation, Client> clients_;
+  TimePoint last_report_time_;
 };
 
 }  // namespace wutong::cluster

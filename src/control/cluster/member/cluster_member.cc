@@ -6,6 +6,7 @@
 #include "cluster/map/compression.h"
 #include "cluster/map/generation.h"
 #include "cluster/map/map_lineage.h"
+#include "cluster/member/footprint_witness.h"
 #include "cluster/member/local_disks.h"
 #include "runtime/combinators.h"
 #include "runtime/priority.h"
@@ -95,6 +96,7 @@ ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
   options_.previous_map.reset();
   ObserveTick(map_.tick);
   for (const auto& [id, node] : map_.nodes) UpdatePeer(id);
+  ServeFootprintWitness(*this);
   internal_scope_.Spawn(FollowMap());
   internal_scope_.Spawn(SendHeartbeats());
 }
@@ -216,15 +218,13 @@ Task<Result<CollectedEmptyReports>> ClusterMember::CollectEmptyReports(
 
 void ClusterMember::UpdateFootprintTracker() {
   if (std::exchange(footprint_relay_, GetRelayId()) != GetRelayId()) footprint_.RequestRefresh();
-  if (!footprint_.ShouldStart(map_) || !HasLease() || scope_.IsClosed()) return;
-  const auto declare = [this](DeclareFootprintRequest request) {
-    request.join_id = join_id_;
+  if (!HasLease() || scope_.IsClosed()) return;
+  if (footprint_.IsStarted()) return footprint_.ApplyMap();
+  const auto call = [this](auto request) {
+    if constexpr (requires { request.join_id; }) request.join_id = join_id_;
     return link_->Call(MakeHeader(0), std::move(request));
   };
-  const auto list_fenced = [this](GroupId group) {
-    return link_->Call(MakeHeader(0), ListFencedFootprintsRequest{group});
-  };
-  footprint_.Start(*this, {declare, list_fenced});
+  footprint_.Start(*this, {call, call, call, call});
 }
 
 bool ClusterMember::IsReadyForRequest(const rpc::CallHeader& header) const {

@@ -1,27 +1,29 @@
-// Keeps a slow controller out of the path of a change. Each declaration of a footprint names a few
-// other incarnations as its *witnesses*. If the controller does not answer, the owner invalidates
-// its declarations at all of them instead. A lock master uses a footprint only after one witness
-// has confirmed it. A witness keeps that in memory, so only the named incarnation can answer.
+// Keeps the controller out of the path of a change. Each incarnation stores its FootprintImage in
+// the memory of a few others, its *witnesses*; see FootprintReplicator. A master that misses a
+// report asks the controller who they are, and then any one of them.
 #pragma once
+
+#include <map>
 
 #include "cluster/footprint.h"
 #include "cluster/membership.h"
 
 namespace wutong::cluster {
 
-// Serves InvalidateFootprintRequest and CheckFootprintRequest in the scope of `membership`.
+// Serves StoreFootprintRequest and ReadFootprintRequest in the scope of `membership`.
 void ServeFootprintWitness(Membership& membership);
 
-// Returns `witnesses` with a replacement for each that is fenced. It keeps every live one, which an
-// earlier declaration may name, and is empty only if `witnesses` is.
-std::vector<Incarnation> ReplaceFencedWitnesses(Membership& membership,
-                                                std::vector<Incarnation> witnesses);
+// Returns a further witness, or 0 if no node is suitable. `witnesses` are live.
+Incarnation SelectWitness(Membership& membership, const std::vector<Incarnation>& witnesses);
 
-// Makes one attempt at each live witness.
-Task<Result<>> InvalidateFootprint(Membership& membership, std::vector<Incarnation> witnesses,
-                                   uint64_t min_valid_sequence);
+// Returns the part of the footprint of `fenced` that is in `group`, if it is known.
+Task<std::optional<Footprint>> ReadFencedFootprint(Membership& membership, FencedFootprint fenced,
+                                                   GroupId group);
 
-// Whether `fenced` is known to cover its owner's log.
-Task<bool> ConfirmFootprint(Membership& membership, const FencedFootprint& fenced);
+// Returns, for some of `clients`, those of `groups` that it has never used. It installs this node's
+// current map before its first use, like a client that joins later. Gives up if there are many.
+Task<std::map<Incarnation, std::vector<GroupId>>> ListUnusedGroups(Membership& membership,
+                                                                   std::vector<Incarnation> clients,
+                                                                   std::vector<GroupId> groups);
 
 }  // namespace wutong::cluster
