@@ -54,7 +54,10 @@ TEST(ColdReadTest, TreeOfSmallFileIsShallow) {
 }
 
 TEST(ColdReadTest, ParentsSupplyBlocksAfterTheirOwnReadsHaveEnded) {
-  ColdReadScenario scenario(kOptions);
+  // A parent fetches no block for a child once its unread blocks fill half of its cache.
+  ColdReadOptions options = kOptions;
+  options.memory_budget_bytes *= 2;
+  ColdReadScenario scenario(options);
   SimulatedFarm& farm = scenario.GetFarm();
   const auto read_start = [&farm](size_t index) -> Task<Result<>> {
     const PathClient client(farm.GetFileSystem(index));
