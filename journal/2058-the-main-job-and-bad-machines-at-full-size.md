@@ -88,3 +88,7 @@ All machines publish as fast as they can, with four threads on busy cores. The f
 All 4,289,682 acknowledged files were read back on other machines, and `fsck` was clean with 6.8 million inodes.
 
 **The bound of 6 s does not hold.** The failures themselves cost at most 3.5 s. Each longer stall follows a move of lock masters that nothing had forced: to a node that has returned, or away from a demoted one.
+
+## Second run
+
+**Question.** [Masters now return one at a time](2345-masters-return-in-turn.md), but the simulation never showed those stalls. Are they gone? And do the new backoff, admission and witnesses keep the speed and the masking of broken links?
