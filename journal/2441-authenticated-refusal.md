@@ -12,6 +12,9 @@ The node exits if such a proof comes from a controller with a later keyring than
 | Poll the controllers whenever the lease is absent, as an ephemeral node does | Every node would poll during an outage of the controllers. The heartbeat's own handshakes already carry the proof. |
 | Accept a proof with any keyring version | Controllers that are restored to a state from before a node's join would end that node. |
 
-**Cost.** One X25519 operation on a controller for each handshake with an unknown key. A controller of 0.3.0 sends no proof, so the node then waits as before.
+**A mistake.** The first version sent the keyring version in clear, and only from controllers, so any caller learned both. That showed when the new fields moved the offset at which a test reads the server's key.
+Every node now adds the fields. The version is masked, and both the mask and the HMAC depend on the cluster's id, which a stranger lacks.
+
+**Cost.** One X25519 operation for each handshake with an unknown key. A controller of 0.3.0 sends no proof, so the node then waits as before.
 
 **Tests.** `test_paused_node_resumes_after_its_deletion`, which now expects the exit of both kinds of node, and `LinkTest.*Revocation`.

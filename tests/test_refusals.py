@@ -103,7 +103,8 @@ def test_request_without_the_key_gets_no_response(shared_cluster, method, is_key
     public_key = bytes(range(32))
     if is_key_registered:
         with connect_to_node(shared_cluster) as connection:
-            connection.sendall(encode_hello(public_key))
+            # An invalid key gets no refusal proof, which would precede the node's key.
+            connection.sendall(encode_hello(bytes(32)))
             public_key = receive_frames(connection)[0][5:37]  # The node's own.
     rejection_count = shared_cluster.get_metrics(0).get("rpc_rejected_connections_total", 0)
     with connect_to_node(shared_cluster) as connection:

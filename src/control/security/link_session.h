@@ -35,9 +35,9 @@ struct ServerMessage {
   std::string link_key;
   bool requires_encryption = true;
   std::string tls_flight;
-  // From a controller that refuses a node's key: its keyring version, and a MAC of that and of the
-  // client's message, which only the two of them can compute.
-  uint64_t keyring_version = 0;
+  // With the refusal of a node's key: the server's keyring version, and a MAC of that and of the
+  // client's message. Both are pseudorandom for a client that lacks the cluster's id.
+  uint64_t masked_keyring_version = 0;
   std::string refusal_proof;
 };
 

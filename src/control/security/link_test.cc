@@ -242,6 +242,15 @@ TEST_F(LinkTest, OnlyAControllerWithALaterKeyringProvesARevocation) {
   EXPECT_TRUE(keys.HasRevocationProof());
 }
 
+TEST_F(LinkTest, RefusalProvesNothingWithoutTheClusterId) {
+  Credentials credentials = keys_.credentials[3];
+  ++credentials.cluster_id;
+  StartNode(3, credentials);
+  RevokeKey(3, 0);
+  EXPECT_EQ(rpc::GetRefusal(Call(3, 0).error()), rpc::Refusal::kUnknownKey);
+  EXPECT_FALSE(nodes_[3]->keys.HasRevocationProof());
+}
+
 TEST_F(LinkTest, ReplayedOrAlteredRefusalProvesNoRevocation) {
   RevokeKey(3, 0);
   const auto exchange_messages = [&](const std::function<void(ServerMessage&)>& edit_answer) {
@@ -261,7 +270,7 @@ TEST_F(LinkTest, ReplayedOrAlteredRefusalProvesNoRevocation) {
   ServerMessage earlier_message;
   EXPECT_TRUE(exchange_messages([&](ServerMessage& message) { earlier_message = message; }));
   EXPECT_FALSE(exchange_messages([&](ServerMessage& message) { message = earlier_message; }));
-  EXPECT_FALSE(exchange_messages([](ServerMessage& message) { ++message.keyring_version; }));
+  EXPECT_FALSE(exchange_messages([](ServerMessage& message) { ++message.masked_keyring_version; }));
   EXPECT_FALSE(exchange_messages([](ServerMessage& message) { message.refusal_proof.clear(); }));
 }
 

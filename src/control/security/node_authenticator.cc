@@ -44,10 +44,25 @@ Result<std::string> DeriveLinkSecret(const KeyStore& keys, std::string_view peer
 }
 
 // `client_message` has the random number of a TLS flight, so that a proof cannot be replayed.
-Result<std::string> ComputeRefusalProof(const KeyStore& keys, std::string_view peer_key,
-                                        std::string_view client_message, uint64_t keyring_version) {
-  return host::DeriveSecret(TRY(keys.ComputeSharedSecret(peer_key)),
-                            fmt::format("refusal {} {}", keyring_version, client_message));
+// Anyone can compute a pairwise secret, but only a former member also has the cluster's id.
+Result<std::string> DeriveRefusalSecret(const KeyStore& keys, std::string_view peer_key,
+                                        std::string_view client_message) {
+  return host::DeriveSecret(
+      TRY(keys.ComputeSharedSecret(peer_key)),
+      fmt::format("refusal {} {}", keys.GetCredentials().cluster_id, client_message));
+}
+
+// A second call with the same `refusal_secret` removes the mask.
+uint64_t MaskVersion(std::string_view refusal_secret, uint64_t version) {
+  uint64_t mask = 0;
+  for (const char byte : host::DeriveSecret(refusal_secret, "mask").substr(0, sizeof(mask))) {
+    mask = (mask << 8) | static_cast<uint8_t>(byte);
+  }
+  return version ^ mask;
+}
+
+std::string ComputeRefusalProof(std::string_view refusal_secret, uint64_t keyring_version) {
+  return host::DeriveSecret(refusal_secret, fmt::format("proof {}", keyring_version));
 }
 
 Result<PeerRole> GetNodeRole(const KeyStore& keys, std::string_view link_key) {
@@ -127,14 +142,17 @@ class ClientSession final : public NodeSession {
   }
 
   bool IsRevocationProven(const ServerMessage& server, std::string_view first_message) const {
-    if (server.keyring_version <= GetKeys().GetKeyring().version ||
+    if (server.refusal_proof.size() != host::kSecretSize ||
         GetNodeRole(GetKeys(), server.link_key) != PeerRole::kController) {
       return false;
     }
-    const Result<std::string> proof =
-        ComputeRefusalProof(GetKeys(), server.link_key, first_message, server.keyring_version);
-    return proof && proof->size() == server.refusal_proof.size() &&
-           CRYPTO_memcmp(proof->data(), server.refusal_proof.data(), proof->size()) == 0;
+    const Result<std::string> secret =
+        DeriveRefusalSecret(GetKeys(), server.link_key, first_message);
+    if (!secret) return false;
+    const uint64_t version = MaskVersion(*secret, server.masked_keyring_version);
+    const std::string proof = ComputeRefusalProof(*secret, version);
+    return CRYPTO_memcmp(proof.data(), server.refusal_proof.data(), proof.size()) == 0 &&
+           version > GetKeys().GetKeyring().version;
   }
 
   Result<std::string> AnswerServer(std::string_view peer_message) {
@@ -196,14 +214,15 @@ class ServerSession final : public NodeSession {
     return StartServer(client, TRY(DeriveSecret()), server);
   }
 
+  // Every node adds it, so that its presence does not identify the controllers.
   void AddRefusalProof(std::string_view client_message, ServerMessage& server) const {
     const auto* claim = std::get_if<NodeClaim>(&claim_);
-    if (claim == nullptr || GetNodeRole(GetKeys(), server.link_key) != PeerRole::kController)
-      return;
-    server.keyring_version = GetKeys().GetKeyring().version;
-    server.refusal_proof =
-        ComputeRefusalProof(GetKeys(), claim->client_key, client_message, server.keyring_version)
-            .value_or("");
+    if (claim == nullptr) return;
+    const Result<std::string> secret =
+        DeriveRefusalSecret(GetKeys(), claim->client_key, client_message);
+    if (!secret) return;
+    server.masked_keyring_version = MaskVersion(*secret, GetKeys().GetKeyring().version);
+    server.refusal_proof = ComputeRefusalProof(*secret, GetKeys().GetKeyring().version);
   }
 
   Result<std::string> DeriveSecret() const {
