@@ -14,6 +14,7 @@ pytestmark = requires_root
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD = -100
+IN_CREATE = 0x100
 HANDLE_FORMAT = "IiIII"  # The size, the type, the halves of the node id, and the generation.
 
 
@@ -44,6 +45,26 @@ def test_handles_follow_moved_inodes(directories):
     (local / "shot").rename(local / "final")
     assert read_by_handle(peer, frame, lambda descriptor: os.read(descriptor, 100)) == b"pixels"
     assert read_by_handle(other, layer, os.listdir) == ["frame"]
+
+
+@pytest.mark.parametrize("path", ["shot", "show/sequence/shot"])
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_handle_of_watched_directory_outlasts_eviction_of_its_entry(cluster, path, is_moved):
+    peer, mount, _ = cluster.mounts
+    (peer / path).mkdir(parents=True)
+    (peer / path / "frame").touch()
+    handle = get_handle(mount / path)
+    watch_descriptor = LIBC.inotify_init()
+    try:
+        assert LIBC.inotify_add_watch(watch_descriptor, bytes(mount / path), IN_CREATE) >= 0
+        for round_index in range(3):
+            run_command("mount", "-i", "-o", "remount", mount)  # Evicts the unused entries.
+            if is_moved and round_index == 0:
+                (peer / "final").mkdir()
+                (peer / path).rename(peer / "final/shot")
+            assert read_by_handle(mount, handle, os.listdir) == ["frame"]
+    finally:
+        os.close(watch_descriptor)
 
 
 def test_handle_of_removed_file_is_stale(directories):

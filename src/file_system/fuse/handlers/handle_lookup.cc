@@ -5,6 +5,35 @@
 #include "fuse/handlers/replies.h"
 
 namespace wutong::fuse {
+namespace {
+
+Task<Result<>> SendNodeEntry(HandlerContext& context, Request& request, const EntryKey& key,
+                             FuseNodeId node, fs::Attributes attributes) {
+  const InodePointer record = context.cache.GetRecord(node, Presence::kUnknown);
+  attributes = CO_TRY(co_await context.cache.PrepareAttributes(record, attributes,
+                                                               ReplyKind::kLookup, *request.call))
+                   .attributes;
+  if (S_ISDIR(attributes.status.mode) && node != FuseNodeId::kRoot &&
+      !context.policy.nodes.AddReference(node)) {
+    co_return MakePosixError(ESTALE);
+  }
+  SendEntry(context, request, {key, record, attributes});
+  co_return {};
+}
+
+// The kernel has kept a directory's inode without an entry, as it does for an inotify watch. The
+// walk connects it again. The kernel then verifies the parent by its own search for the name.
+Task<Result<>> ResolveParent(HandlerContext& context, WorkingDirectories& directories,
+                             Request& request, const EntryKey& key) {
+  co_await directories.LookUpDirectory(request.inode);
+  const FuseNodeId parent = context.policy.nodes.FindParent(request.node);
+  if (parent == FuseNodeId::kNone) co_return MakePosixError(ESTALE);
+  const fs::Attributes attributes =
+      CO_TRY(co_await context.file_system.GetAttributes(context.policy.nodes.ResolveNode(parent)));
+  co_return co_await SendNodeEntry(context, request, key, parent, attributes);
+}
+
+}  // namespace
 
 bool IsHandleLookup(const Request& request) {
   const std::string name = auto(request.arguments).ReadName();
@@ -15,31 +44,22 @@ Task<Result<>> ResolveFileHandle(HandlerContext& context, WorkingDirectories& di
                                  Request& request) {
   const EntryKey key{request.node, request.arguments.ReadName()};
   // A refresh must not create the kernel's inode.
-  if (key.name != "." || context.kernel.IsOwnThread(request.header.pid) ||
-      NodeIdTable::IsAlias(request.node)) {
+  if (context.kernel.IsOwnThread(request.header.pid) || NodeIdTable::IsAlias(request.node)) {
     co_return MakePosixError(ESTALE);
   }
+  if (key.name == "..") co_return co_await ResolveParent(context, directories, request, key);
   // Every other first entry of a connection is in the root directory. See get_handle_generation.
   if (!context.state.handle_generation.GetValue()) {
     CO_TRY(co_await context.file_system.GetAttributes(fs::kRootInode));
   }
   fs::Attributes attributes =
       CO_TRY(co_await context.file_system.Lookup(request.inode, key.name)).attributes;
-  const bool is_directory = S_ISDIR(attributes.status.mode);
-  if (is_directory) {
+  if (S_ISDIR(attributes.status.mode)) {
     // A path walk gives it an entry, whose placement NodeIdTable knows.
     co_await directories.LookUpDirectory(request.inode);
     attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));
   }
-  const InodePointer record = context.cache.GetRecord(request.node, Presence::kUnknown);
-  attributes = CO_TRY(co_await context.cache.PrepareAttributes(record, attributes,
-                                                               ReplyKind::kLookup, *request.call))
-                   .attributes;
-  if (is_directory && !context.policy.nodes.AddReference(request.node)) {
-    co_return MakePosixError(ESTALE);
-  }
-  SendEntry(context, request, {key, record, attributes});
-  co_return {};
+  co_return co_await SendNodeEntry(context, request, key, request.node, attributes);
 }
 
 }  // namespace wutong::fuse
