@@ -4,6 +4,8 @@ import ctypes
 import errno
 import os
 import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -65,6 +67,23 @@ def test_handle_of_watched_directory_outlasts_eviction_of_its_entry(cluster, pat
             assert read_by_handle(mount, handle, os.listdir) == ["frame"]
     finally:
         os.close(watch_descriptor)
+
+
+def test_handles_of_directories_open_while_peer_renames_their_ancestor(cluster):
+    peer, mount, _ = cluster.mounts
+    handles = []
+    for index in range(200):
+        (path := peer / f"show0/shot{index}").mkdir(parents=True)
+        handles.append(get_handle(path))
+    with ThreadPoolExecutor(1) as pool:
+        errors = pool.submit(
+            lambda: [get_errno(read_by_handle, mount, handle, os.fstat) for handle in handles])
+        rename_count = 0
+        while not errors.done():
+            (peer / f"show{rename_count}").rename(peer / f"show{rename_count + 1}")
+            rename_count += 1
+            time.sleep(0.01)
+    assert errors.result() == [0] * len(handles)
 
 
 def test_handle_of_removed_file_is_stale(directories):

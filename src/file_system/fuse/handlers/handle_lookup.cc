@@ -7,6 +7,9 @@
 namespace wutong::fuse {
 namespace {
 
+// A directory that has an alias never gets its own node id.
+constexpr int kMaxWalkCount = 16;
+
 Task<Result<>> SendNodeEntry(HandlerContext& context, Request& request, const EntryKey& key,
                              FuseNodeId node, fs::Attributes attributes) {
   const InodePointer record = context.cache.GetRecord(node, Presence::kUnknown);
@@ -54,10 +57,13 @@ Task<Result<>> ResolveFileHandle(HandlerContext& context, WorkingDirectories& di
   }
   fs::Attributes attributes =
       CO_TRY(co_await context.file_system.Lookup(request.inode, key.name)).attributes;
-  if (S_ISDIR(attributes.status.mode)) {
-    // A path walk gives it an entry, whose placement NodeIdTable knows.
+  // A path walk gives a directory an entry, whose placement NodeIdTable knows. The walk fails if a
+  // peer renames an ancestor meanwhile.
+  for (int walk_count = 0; S_ISDIR(attributes.status.mode) && walk_count < kMaxWalkCount;
+       ++walk_count) {
     co_await directories.LookUpDirectory(request.inode);
     attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));
+    if (context.policy.nodes.GetLookupCount(request.node) > 0) break;
   }
   co_return co_await SendNodeEntry(context, request, key, request.node, attributes);
 }
