@@ -6,6 +6,8 @@
 
 **Fix.** The node walks the directory's current path, which connects its entry, and answers with the parent of that placement. The kernel verifies that parent by its own search for the name.
 
-**What remains.** The path is walked once, so a handle can give `ESTALE` while a peer renames an ancestor: 3 of 710 opens in that test. A directory that gets an alias gives `ESTALE` as before.
+The same test saw `ESTALE` in 3 of 710 opens while a peer renamed an ancestor, because the lookup of `.` walked the path only once. It now walks it up to 16 times.
 
-**Test.** `test_handle_of_watched_directory_outlasts_eviction_of_its_entry`.
+**What remains.** The lookup of `..` still walks once, so a watched directory can give `ESTALE` during such a rename. A directory that has an alias gives `ESTALE` as before, now after 16 walks.
+
+**Tests.** `test_handle_of_watched_directory_outlasts_eviction_of_its_entry`, `test_handles_of_directories_open_while_peer_renames_their_ancestor`.

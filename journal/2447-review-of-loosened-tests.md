@@ -37,6 +37,6 @@ A model that wrote none of these changes compared each commit with the present t
 | 0973fd5b | `RemovalsThatKeepInlineData*` | The removals still stall. The test asserted that they do, and is now an expected failure. |
 | 6de7e5ae | The outage of a full cluster has 2 minutes for each file. | It detects a stall sooner, but no longer bounds the sum, which depends on the seed's number of files. |
 | cb1a2840 | `PriorityPolicyTest.LoopsThatWait*` | Run: a `wait_share` of 0.3 gives 0.52, against the former bound of 0.3. The test now bounds that case by 0.55. The policy was changed on purpose. |
-| 22dae400 | `test_started_reads_are_repeated_*` kills its holder. | The test pauses the holder's node, so a fence can end the lock, and fail the unlock, on a slow machine. |
+| 22dae400 | `test_started_reads_are_repeated_*` kills its holder. | Run: the unlock succeeded in 22 of 22 runs, but gave `EIO` in 9 of 10 when the test's pause of the holder's node took 3 to 8 s longer. A lock can end in such a pause, so the strict form depends on the machine's speed. |
 | b35153ea | A test of mount views skips if it misses its race. | It had that skip from its first commit, and a skip is reported. |
 | 340a82c9 | The reproductions of open bugs run only with `--full`. | They cannot fail, but an unnoticed fix stays listed. |
