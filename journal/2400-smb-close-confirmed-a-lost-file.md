@@ -16,6 +16,6 @@
 
 `smbclient` has several writes in flight. A program that waits for each small write pays a whole commit for each, which was not measured, nor were slower disks.
 
-**Not covered.** The option concerns writes. A change of the size or the times after the last write is not synchronized.
+**Not covered.** The option concerns writes. An `ftruncate` after the last write passes `test_successful_close_confirms_final_size`, but nothing shows that it is durable at its reply.
 
 **Tests.** `test_acknowledged_smb_write_survives_crash`, and `test_successful_close_confirms_saved_file` with Linux's clients.

@@ -203,6 +203,19 @@ def test_gateway_cannot_change_file_until_it_closes_its_lost_lock(create_cluster
     assert (peer / "queue").read_bytes() == b"head peer local work"
 
 
+@pytest.mark.xfail(reason="an NFS 3 READ names no lock", raises=AssertionError, strict=True)
+def test_gateway_cannot_read_file_under_lost_shared_lock(cluster):
+    (cluster.mounts[1] / "queue").write_bytes(b"old")
+    with imitate_ganesha(cluster.mounts[0]) as evaluate:
+        evaluate("fcntl.fcntl(locked := open('queue', 'rb'), fcntl.F_OFD_SETLK,"
+                 " struct.pack('hhqqi', fcntl.F_RDLCK, 0, 0, 0, 0))")
+        fence_node(cluster)
+        with open(cluster.mounts[1] / "queue", "r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            file.write(b"new")
+        assert evaluate("os.read(os.open('queue', os.O_RDONLY), 3)") == "EIO"
+
+
 @pytest.mark.parametrize("replace_process", [restart_node, crash_node])
 def test_listing_of_gateway_outlasts_process_of_node(create_cluster, replace_process):
     cluster = create_cluster(settings={"crash_timeout_seconds": 600})

@@ -55,6 +55,17 @@ def test_successful_close_confirms_saved_file(cluster, evaluate, interrupt):
     assert result == "EIO" or (result, path.read_bytes()) == ("None", bytes(60000))
 
 
+def test_successful_close_confirms_final_size(cluster, evaluate):
+    """cp ends a sparse file in this way."""
+    path = cluster.mounts[1] / "scene"
+    create_shared_file(path, b"old")
+    assert evaluate("os.write(scene := os.open('scene', os.O_WRONLY), b'new')") == "3"
+    assert evaluate("os.ftruncate(scene, 60000)") == "None"
+    crash_node(cluster)
+    result = evaluate("os.close(scene)")
+    assert result == "EIO" or (result, path.read_bytes()) == ("None", b"new".ljust(60000, b"\0"))
+
+
 @pytest.mark.parametrize("end_lock", [fence_node, crash_node])
 def test_client_that_has_lost_its_lock_keeps_record_of_peer(cluster, evaluate, end_lock):
     path = cluster.mounts[1] / "queue"
@@ -74,8 +85,11 @@ def test_client_that_has_lost_its_lock_keeps_record_of_peer(cluster, evaluate, e
 
 def test_client_saves_many_files(cluster, evaluate):
     for batch in range(SAVED_FILE_COUNT // BATCH_SIZE):
+        directory = cluster.mounts[1] / str(batch)
+        directory.mkdir()
+        directory.chmod(0o777)  # Samba does not take a guest for the owner of its own directory.
         assert evaluate(
-            f"os.mkdir('{batch}') or all(__import__('pathlib').Path(f'{batch}/{{index}}')"
+            f"all(__import__('pathlib').Path(f'{batch}/{{index}}')"
             f".write_text(f'{batch} {{index}}') for index in range({BATCH_SIZE}))") == "True"
     for batch in range(SAVED_FILE_COUNT // BATCH_SIZE):
         for index in range(BATCH_SIZE):

@@ -16,6 +16,7 @@ struct ConnectionState {
   ConnectionState() {
     policy.nodes.SetMirror(crash_state.nodes);
     policy.large_files.SetMirror(crash_state.large_files);
+    policy.lookups.SetMirror(crash_state.retries);
     shared_memory_files.SetMirror(crash_state.shared_memory_files);
   }
   ConnectionState(const ConnectionState&) = delete;

@@ -388,9 +388,8 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
       !context_.kernel.IsOwnThread(request.header.pid)) {
     return ReplyWithErrno(request, ENOTCONN);
   }
-  if (MayFollowUnknownLookup(context_, request)) {
-    context_.cache.PrepareRetry(request.call->thread_id);
-    return ReplyWithErrno(request, ESTALE);
+  if (const Result<> admitted = AdmitAfterCrash(context_, request); !admitted) {
+    return ReplyWithErrno(request, GetPosixErrno(admitted.error()));
   }
   switch (request.header.opcode) {
     case FUSE_LOOKUP:

@@ -24,7 +24,7 @@ class ScriptedMount {
 
   ModelKernel& GetKernel() { return kernel_; }
   RequestDispatcher& GetDispatcher() { return *dispatcher_; }
-  const ConnectionState& GetState() const { return state_; }
+  ConnectionState& GetState() { return state_; }
   // Requires that no request is in progress, and that no file is open.
   void ReplaceDispatcher() {
     dispatcher_ = std::make_unique<RequestDispatcher>(kernel_.GetLoop(), file_system_, kernel_,

@@ -51,6 +51,20 @@ SavedNodeIds RecoverNodeIds(const CrashMemory& memory) {
   return saved;
 }
 
+bool MayFollowUnknownLookup(const CachePolicy& policy, const Request& request) {
+  ArgumentReader arguments = request.arguments;
+  if (request.header.opcode == FUSE_RENAME) {
+    arguments.ReadStruct<fuse_rename_in>();
+  } else if (request.header.opcode == FUSE_RENAME2) {
+    arguments.ReadStruct<fuse_rename2_in>();
+  } else if (request.header.opcode != FUSE_UNLINK) {
+    return false;
+  }
+  const EntryKey key{request.node, arguments.ReadName()};
+  return policy.lookups.FindLookedUpNode(request.call->thread_id, key) == FuseNodeId::kNone &&
+         !policy.entries.FindEntry(key);
+}
+
 }  // namespace
 
 SavedHandlers RecoverHandlers(const CrashMemory& memory,
@@ -79,6 +93,9 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
   }
   for (const LargeFileRecord& file : memory.large_files.ListRecords()) {
     saved.large_files.push_back(FuseNodeId{file.key});
+  }
+  for (const RetryRecord& thread : memory.retries.ListRecords()) {
+    saved.threads.push_back({.id = static_cast<ThreadId>(thread.key), .may_be_in_retry = true});
   }
   for (const HolderRecord& holder : memory.holders.ListRecords()) {
     saved.held_locks.push_back({holder.key - 1, holder.handle, holder.owner});
@@ -184,21 +201,17 @@ void RequestDispatcher::RecordFailedHandle(fs::HandleId handle, Version failure_
   if (record != nullptr) record->failure_version = failure_version;
 }
 
-bool MayFollowUnknownLookup(HandlerContext& context, const Request& request) {
-  const CachePolicy& policy = context.policy;
-  if (!policy.lookups.MayLackLookups(request.start_time)) return false;
-  ArgumentReader arguments = request.arguments;
-  if (request.header.opcode == FUSE_RENAME) {
-    arguments.ReadStruct<fuse_rename_in>();
-  } else if (request.header.opcode == FUSE_RENAME2) {
-    arguments.ReadStruct<fuse_rename2_in>();
-  } else if (request.header.opcode != FUSE_UNLINK) {
-    return false;
-  }
-  const EntryKey key{request.node, arguments.ReadName()};
+Result<> AdmitAfterCrash(HandlerContext& context, const Request& request) {
+  const LookupPolicy& lookups = context.policy.lookups;
+  if (!lookups.MayLackLookups(request.start_time)) return {};
   const ThreadId thread_id = request.call->thread_id;
-  return policy.lookups.FindLookedUpNode(thread_id, key) == FuseNodeId::kNone &&
-         !policy.entries.FindEntry(key) && policy.lookups.CanRetry(thread_id);
+  const bool has_used_retry = lookups.IsInCrashedRetry(thread_id);
+  if (has_used_retry) context.cache.InvalidateDirectoryAttributes();  // As during any retry.
+  if (!MayFollowUnknownLookup(context.policy, request)) return {};
+  if (has_used_retry) return MakePosixError(ECONNABORTED);
+  if (!lookups.CanRetry(thread_id)) return {};
+  context.cache.PrepareRetry(thread_id);
+  return MakePosixError(ESTALE);
 }
 
 void LockHolders::RecoverLostLocks(const SavedHandlers& saved,
@@ -216,6 +229,8 @@ void RequestDispatcher::RecoverState(const SavedHandlers& saved,
                                      std::unique_ptr<LockHolderStore> store, uint64_t device) {
   context_.policy.nodes.RestoreState(saved.node_ids);
   for (const FuseNodeId node : saved.large_files) context_.policy.large_files.AddFile(node);
+  for (const SavedThread& thread : saved.threads)
+    context_.policy.lookups.RecordCrashedRetry(thread.id);
   context_.shared_memory_files.RestoreState(saved.shared_memory_files);
   std::set<fs::InodeNumber> inodes;
   std::set<fs::InodeNumber> failed_mapper_inodes;

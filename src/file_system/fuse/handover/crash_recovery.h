@@ -22,8 +22,9 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
 // Call it once the state of the previous process has been restored or recovered.
 void MirrorCrashedFiles(HandlerContext& context);
 
-// Whether `request` removes or moves a name whose lookup the crashed process may have answered. The
-// kernel must then repeat the call.
-bool MayFollowUnknownLookup(HandlerContext& context, const Request& request);
+// Call before the handler of each request. Fails if `request` removes or moves a name whose lookup
+// the crashed process may have answered: with ESTALE, so that the kernel repeats the call, or with
+// ECONNABORTED if the call has used that retry before the crash.
+Result<> AdmitAfterCrash(HandlerContext& context, const Request& request);
 
 }  // namespace wutong::fuse

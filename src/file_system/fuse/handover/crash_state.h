@@ -97,6 +97,13 @@ struct LargeFileRecord {
   uint64_t key = 0;  // The node id.
 };
 
+// A thread whose call may have used the kernel's only retry after ESTALE. See LookupPolicy.
+struct RetryRecord {
+  static constexpr size_t kCapacity = size_t{1} << 16;
+
+  uint64_t key = 0;  // The thread id.
+};
+
 // A file of SharedMemoryFiles.
 struct SharedMemoryRecord {
   static constexpr size_t kCapacity = size_t{1} << 20;
@@ -150,6 +157,7 @@ struct CrashMemory {
   SharedSlots<SharedMemoryRecord> shared_memory_files;
   SharedSlots<HolderRecord> holders;
   SharedSlots<LargeFileRecord> large_files;
+  SharedSlots<RetryRecord> retries;  // A missing record can only fail a call with ESTALE.
   std::array<PageWaitRecord, PageWaitRecord::kCapacity> page_waits;
 };
 
@@ -167,7 +175,8 @@ struct CrashState {
             SharedTable(memory->nodes),
             SharedTable(memory->shared_memory_files),
             SharedTable(memory->holders),
-            SharedTable(memory->large_files)};
+            SharedTable(memory->large_files),
+            SharedTable(memory->retries)};
   }
 
   std::shared_ptr<CrashMemory> memory;
@@ -182,6 +191,7 @@ struct CrashState {
   SharedTable<SharedMemoryRecord> shared_memory_files;
   SharedTable<HolderRecord> holders;
   SharedTable<LargeFileRecord> large_files;
+  SharedTable<RetryRecord> retries;
 };
 
 }  // namespace wutong::fuse

@@ -59,6 +59,7 @@ void LookupPolicy::RestoreThreads(const std::vector<SavedThread>& saved, TimePoi
     if (saved_thread.is_after_lookup) thread.requests[0] = RequestKind::kLookup;
     thread.has_source = saved_thread.has_source;
     thread.may_be_in_retry = saved_thread.may_be_in_retry;
+    MirrorRetry(saved_thread.id, thread.may_be_in_retry);
     thread.lookup_parent = saved_thread.lookup_parent;
     for (size_t index = 0; index < std::min(saved_thread.lookups.size(), thread.lookups.size());
          ++index) {

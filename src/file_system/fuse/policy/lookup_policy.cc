@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "fuse/handover/crash_state.h"
 #include "fuse/policy/timeouts.h"
 
 namespace wutong::fuse {
@@ -50,6 +51,11 @@ void LookupPolicy::RecordRequest(const CallPointer& call, RequestKind kind, Fuse
   const auto [entry, is_new] = threads_.try_emplace(call->thread_id);
   Thread& thread = entry->second;
   thread.may_have_unknown_source = is_new && MayLackLookups(now);
+  if (thread.may_have_unknown_source && crashed_retry_ids_.erase(call->thread_id) > 0) {
+    SetRetryState(thread, RetryState::kInProgress);
+    thread.is_crashed_retry = true;
+    MirrorRetry(call->thread_id, true);
+  }
   thread.request_time = now;
   thread.idle_probe.reset();
   thread.latest_call = call;
@@ -65,6 +71,8 @@ void LookupPolicy::RecordRequest(const CallPointer& call, RequestKind kind, Fuse
     thread.found_entries = {};
     thread.lookup_parent = FuseNodeId::kNone;
     thread.attempt.reset();
+    // The retry's own last request keeps the record, because a crash can repeat it.
+    if (thread.may_have_been_in_retry) MirrorRetry(call->thread_id, thread.may_be_in_retry);
     thread.may_have_been_in_retry = std::exchange(thread.may_be_in_retry, false);
     thread.retried_create.reset();
   }
@@ -356,6 +364,7 @@ void LookupPolicy::RecordRetry(ThreadId thread_id, std::optional<EntryKey> absen
   Thread& thread = threads_[thread_id];
   SetRetryState(thread, RetryState::kInProgress);
   thread.absent_key = std::move(absent_key);
+  MirrorRetry(thread_id, true);
 }
 
 void LookupPolicy::RecordRetriedCreate(ThreadId thread_id, EntryKey key, fs::NewInode inode) {
@@ -375,9 +384,26 @@ void LookupPolicy::RecordCrash(TimePoint now) {
   unknown_lookup_deadline_ = now + kMaxUnknownLookupAge;
 }
 
+bool LookupPolicy::IsInCrashedRetry(ThreadId thread_id) const {
+  const auto thread = threads_.find(thread_id);
+  return thread != threads_.end() && thread->second.is_crashed_retry;
+}
+
 void LookupPolicy::RecordStaleReply(ThreadId thread_id) {
   const auto thread = threads_.find(thread_id);
-  if (thread != threads_.end()) thread->second.may_be_in_retry = true;
+  if (thread == threads_.end()) return;
+  thread->second.may_be_in_retry = true;
+  MirrorRetry(thread_id, true);
+}
+
+void LookupPolicy::MirrorRetry(ThreadId thread_id, bool may_be_in_retry) {
+  if (mirror_ == nullptr || thread_id == ThreadId::kInvisible) return;
+  const auto key = static_cast<uint64_t>(thread_id);
+  if (may_be_in_retry) {
+    mirror_->StoreRecord({key});
+  } else {
+    mirror_->EraseRecord(key);
+  }
 }
 
 std::vector<std::shared_ptr<bool>> LookupPolicy::ExpireRecentMoves() {
@@ -405,7 +431,10 @@ void LookupPolicy::RemoveIdleThreads(CallTable& calls, TimePoint now) {
     auto& [thread_id, thread] = *item;
     if (was_paused) thread.request_time = now;
     const bool is_idle = UpdateIdleState(thread_id, thread, calls, now);
-    if (is_idle) SetRetryState(thread, RetryState::kNone);
+    if (is_idle) {
+      SetRetryState(thread, RetryState::kNone);
+      MirrorRetry(thread_id, false);
+    }
     item = is_idle ? threads_.erase(item) : std::next(item);
   }
 }
@@ -434,7 +463,10 @@ void LookupPolicy::SetRetryState(Thread& thread, RetryState state) {
     return value > RetryState::kNone && value < RetryState::kPastLastName ? 1 : 0;
   };
   retry_count_ += is_in_progress(state) - is_in_progress(thread.retry);
-  if (state == RetryState::kNone) thread.retry_request_count = 0;
+  if (state == RetryState::kNone) {
+    thread.retry_request_count = 0;
+    thread.is_crashed_retry = false;
+  }
   if (is_in_progress(state) != 0) {
     thread.may_be_in_retry = true;
   } else {

@@ -8,6 +8,7 @@
 
 namespace wutong::fuse {
 
+struct RetryRecord;
 struct SavedThread;
 
 // Chooses the reply to a LOOKUP where the true one would mislead the kernel. There are two cases.
@@ -125,6 +126,11 @@ class LookupPolicy {
   // lookups of the same call.
   void RecordCrash(TimePoint now);
   bool MayLackLookups(TimePoint now) const { return now < unknown_lookup_deadline_; }
+  // `mirror` lists the threads that may be in a retry, for the process that follows a crash.
+  void SetMirror(SharedTable<RetryRecord>& mirror) { mirror_ = &mirror; }
+  // Call for each thread of the crashed process's mirror. Its first request resumes the retry.
+  void RecordCrashedRetry(ThreadId thread_id) { crashed_retry_ids_.insert(thread_id); }
+  bool IsInCrashedRetry(ThreadId thread_id) const;
 
   // Requires that no retry is in progress, and no move is recent.
   std::vector<SavedThread> SaveThreads() const;
@@ -184,6 +190,7 @@ class LookupPolicy {
     bool may_have_unknown_source = false;  // Of the latest lookup. See RecordCrash.
     RetryState retry = RetryState::kNone;
     uint32_t retry_request_count = 0;
+    bool is_crashed_retry = false;  // `retry` began in the node's previous process.
     // Outlasts `retry`, until a request that is no part of a path walk. An open(2) with O_CREAT
     // looks up its last name between a failed permission check and the retry.
     bool may_be_in_retry = false;
@@ -212,12 +219,15 @@ class LookupPolicy {
   bool UpdateIdleState(ThreadId thread_id, Thread& thread, CallTable& calls, TimePoint now);
   void AdvanceRetry(Thread& thread, Decision::Kind kind);
   void SetRetryState(Thread& thread, RetryState state);
+  void MirrorRetry(ThreadId thread_id, bool may_be_in_retry);
 
   NodeIdTable& nodes_;
   InodeTable& inodes_;
   uint64_t time_ = 0;
   std::map<ThreadId, Thread> threads_;
   std::map<FuseNodeId, RecentMove> recent_moves_;
+  std::set<ThreadId> crashed_retry_ids_;
+  SharedTable<RetryRecord>* mirror_ = nullptr;
   int retry_count_ = 0;
   TimePoint sweep_time_;
   TimePoint unknown_lookup_deadline_ = TimePoint::min();
