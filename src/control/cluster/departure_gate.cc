@@ -74,6 +74,11 @@ Liveness GetLiveness(const ClusterStatus& status) {
           .voter_count = status.voter_count};
 }
 
+bool HasDiskRecord(const ClusterMap& map, NodeId node) {
+  return std::ranges::any_of(map.disks,
+                             [node](const auto& entry) { return entry.second.node == node; });
+}
+
 bool IsNodeStaying(const ClusterMap& map, NodeId node, const Liveness& liveness) {
   const NodeRecord& record = map.nodes.at(node);
   return record.incarnation != 0 && !record.IsInMaintenance() && liveness.is_responsive(node) &&

@@ -24,6 +24,10 @@ struct Liveness {
 // The result refers to `status`.
 Liveness GetLiveness(const ClusterStatus& status);
 
+// Whether the map has any disk of `node`. Even one that has failed or was closed can return between
+// the grant of a departure and the departure.
+bool HasDiskRecord(const ClusterMap& map, NodeId node);
+
 // Whether `node` is live and responsive, is not in maintenance, and has no granted departure.
 bool IsNodeStaying(const ClusterMap& map, NodeId node, const Liveness& liveness);
 

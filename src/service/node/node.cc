@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <algorithm>
+#include "cluster/departure_gate.h"
 #include "cluster/member/operator_client.h"
 
 #include "cluster/map/map_lineage.h"
@@ -179,7 +180,9 @@ Task<bool> Node::RequestDeparture(cluster::DepartureKind kind) {
   const rpc::CallHeader header{.sender_node = membership.GetNodeId(),
                                .sender = membership.GetIncarnation(),
                                .epoch = membership.GetMap().epoch};
-  if (!controller_ && !membership.GetMap().HasDisk(header.sender_node)) co_return true;
+  if (!controller_ && !cluster::HasDiskRecord(membership.GetMap(), header.sender_node)) {
+    co_return true;
+  }
   const Result<bool> is_granted =
       co_await cluster::RequestDeparture(*rpc_, GetControllers(), header, kind, kTimeout);
   if (is_granted.value_or(true)) co_return true;

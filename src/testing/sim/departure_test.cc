@@ -95,6 +95,20 @@ TEST(DepartureTest, FenceEndsGrant) {
   EXPECT_TRUE(farm.RequestDeparture(4, kRestart));
 }
 
+TEST(DepartureTest, DiskThatReturnsAfterGrantIsNoStayingReplica) {
+  DepartureFarm farm;
+  const NodeId node = farm.GetMembership(3).GetNodeId();
+  node::DiskManager& disks = farm.GetNode(3)->GetDiskManager();
+  farm.RunTask(3, disks.RemoveDisk("0"));
+  ASSERT_TRUE(farm.WaitUntil([&] { return !farm.GetLatestMap().HasDisk(node); }));
+  farm.GetSimulator().RunFor(2s);
+  ASSERT_TRUE(farm.RequestDeparture(3, kStop));
+  ASSERT_TRUE(farm.RunTask(3, disks.AddDisk("0", 0)));
+  farm.GetSimulator().RunFor(5s);
+  ASSERT_TRUE(farm.GetLatestMap().HasDisk(node));
+  EXPECT_FALSE(cluster::IsNodeStaying(farm.GetLatestMap(), node, {}));
+}
+
 TEST(DepartureTest, KeepsMajorityOfDisklessControllers) {
   DepartureFarm farm({.node_count = 6, .disk_sizes = {{0, {}}, {1, {}}, {2, {}}}});
   ASSERT_TRUE(farm.RequestDeparture(0, kRestart));

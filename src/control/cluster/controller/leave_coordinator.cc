@@ -25,7 +25,7 @@ bool LeaveCoordinator::RequestLeave(ClusterMap& map, PlacementInputs inputs,
   if (AssessDeparture(map, {id}, request.kind, liveness).IsAllowed() ||
       (request.copies_last_replicas &&
        std::ranges::none_of(map.nodes | std::views::values, is_running))) {
-    if (map.nodes.at(id).is_controller || map.HasDisk(id)) {
+    if (map.nodes.at(id).is_controller || HasDiskRecord(map, id)) {
       record.departure_epoch = map.epoch;
       record.departure_kind = request.kind;
     }
