@@ -19,9 +19,12 @@ The requests of `cp` equal those of `tail`, of a backup, and of LevelDB's recove
 The next process adds those with failed writers to the refused files. An `open` before the loss no longer ends that refusal while a failed descriptor remains.
 For these files, this also closes the windows of an aborted `rename` in [entry 2054](2054-move-whose-rename-a-crash-aborted.md).
 
-**Tests.** `tests/test_copies_of_lost_writes.py`. The campaign's readers fall back to `O_RDWR` after `EIO`, so that they still verify such a file's bytes. A campaign of 150 s with 11 faults refused 14 opens, and had no violation.
+**What failed.** In the first version, only those calls ended that state. An independent, model-run review found that LevelDB never synchronizes its log, and that its recovery skips and deletes a log that it cannot open: hours of durable records.
+A file is therefore new only until its first write is 5 s old, when that must be durable. A frame that is written for longer can again be copied. Exempting only the processes that hold a lock would have kept that, but not protected an unknown program.
 
-**Cost.** One insertion and removal in a table in memory for each new file; not timed. The `> log` of a crashed job is unreadable on that node until it is released.
+**Tests.** `tests/test_copies_of_lost_writes.py`. The campaign's readers fall back to `O_RDWR` after `EIO`, so that they still verify such a file's bytes, and its checker accepts that only after a fault of their node. A campaign of 150 s with 11 faults refused 14 opens, and had no violation.
 
-**Still open.** A copy on another node, or through the next mount; and the copy of a file that had confirmed contents, which is `test_copy_without_rename_does_not_publish_partial_file`.
+**Cost.** One insertion and removal in a table in memory for each new file; not timed. The `> log` of a crashed job is unreadable on that node until it is released, if it was new. So is a file that was empty at its open there, and that only peers have written since.
+
+**Still open.** A copy on another node, through the next mount, or after a fence has dropped buffered writes; and the copy of a file that had confirmed contents, which is `test_copy_without_rename_does_not_publish_partial_file`.
 No rule on `open` can pass both that test and `test_move_does_not_publish_copy_of_partial_file`, in which the same process reads the same state on the same node.

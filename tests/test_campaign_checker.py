@@ -240,6 +240,13 @@ def test_update_under_lock_file_is_absent(error, expected_kinds):
     assert list_kinds(operations) == expected_kinds
 
 
+@pytest.mark.parametrize("node,start,expected_kinds", [
+    (0, 9, set()), (1, 9, {"error"}), (0, 0, {"error"})])
+def test_refused_open_needs_earlier_fault_of_its_node(node, start, expected_kinds):
+    operation = make_operation(node, start, start, "refused_open", "", file="f")
+    assert list_kinds([operation], [Fault("kill", [0], 1, 8)]) == expected_kinds
+
+
 def test_acknowledged_file_must_be_read_after_last_change():
     assert list_kinds([*REWRITE, make_read(1, 1.1, OLD)]) == {"unverified"}
     assert list_kinds([*REWRITE, make_read(1, 6, NEW)]) == set()

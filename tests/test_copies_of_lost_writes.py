@@ -4,12 +4,15 @@ import errno
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from local_cluster import run_wutong, wait_until
 from posix_support import get_errno
 from remote_interpreter import RemoteInterpreter
+
+DURABLE_WRITE_SECONDS = 5
 
 
 @pytest.fixture
@@ -39,20 +42,18 @@ def test_job_cannot_copy_file_that_it_has_created_or_emptied(cluster, local_dire
           RemoteInterpreter(mount / "truncated") as truncator):
         assert truncator.evaluate_expression("file.truncate(0)") == "0"
         writers = (creator, replacer, appender, truncator)
-        for writer in writers:
-            assert writer.evaluate_expression("file.write(b'head')") == "4"
-        assert (mount / "created").read_bytes() == b"head"
+        assert (mount / "created").read_bytes() == b""
         cluster.restart_node(2)
         crash_under_writers(cluster, *writers)
     for name in ("created", "replaced", "empty", "truncated"):
         assert get_errno(shutil.copyfile, mount / name, mount / "frame") == errno.EIO
         for program, target in (("cp", mount / "frame"), ("mv", local_directory)):
             assert subprocess.run([program, mount / name, target], timeout=60).returncode == 1
-        assert (peer / name).read_bytes() == b"head"
+        assert (peer / name).read_bytes() == b""
     assert (peer / "frame").read_bytes() == b"good"
 
     run_wutong("interrupted", "--release", peer / "created")
-    assert (mount / "created").read_bytes() == b"head"
+    assert (mount / "created").read_bytes() == b""
     (peer / "replaced").write_bytes(b"rerun")
     assert (mount / "replaced").read_bytes() == b"rerun"
 
@@ -61,10 +62,16 @@ def test_copy_is_refused_if_loss_follows_read_or_second_crash(cluster):
     peer, _, mount = cluster.mounts
     with (RemoteInterpreter(mount / "viewed", "wb") as failed_writer,
           RemoteInterpreter(mount / "resumed", "wb") as resumed_writer):
-        assert resumed_writer.evaluate_expression(
-            "file.write(b'head') and os.close(os.dup(file.fileno()))") == "None"
-        assert failed_writer.evaluate_expression("file.write(b'head')") == "4"
-        assert (peer / "viewed").read_bytes() == b"head"
+        assert resumed_writer.evaluate_expression("os.close(os.dup(file.fileno()))") == "None"
+        while True:
+            start_time = time.monotonic()
+            assert failed_writer.evaluate_expression(
+                "file.seek(file.truncate(0)) or file.write(b'head')") == "4"
+            assert (peer / "viewed").read_bytes() == b"head"
+            cluster.pause_node(2)
+            if time.monotonic() < start_time + DURABLE_WRITE_SECONDS - 1:
+                break
+            cluster.resume_node(2)
         crash_under_writers(cluster)
         assert (mount / "viewed").read_bytes() == b"head"
         assert failed_writer.evaluate_expression("file.write(b'tail')") == "EIO"
@@ -72,6 +79,17 @@ def test_copy_is_refused_if_loss_follows_read_or_second_crash(cluster):
         crash_under_writers(cluster, resumed_writer)
     for name in ("viewed", "resumed"):
         assert get_errno(shutil.copyfile, mount / name, mount / "frame") == errno.EIO
+
+
+def test_log_without_fsync_stays_readable_once_it_must_be_durable(cluster):
+    """LevelDB's recovery deletes a log that it cannot open."""
+    mount = cluster.mounts[2]
+    with RemoteInterpreter(mount / "log", "wb") as writer:
+        assert writer.evaluate_expression("file.write(b'head')") == "4"
+        time.sleep(DURABLE_WRITE_SECONDS + 0.5)
+        assert writer.evaluate_expression("file.write(b'more') and file.write(b'more')") == "4"
+        crash_under_writers(cluster, writer)
+    assert (mount / "log").read_bytes().startswith(b"head")
 
 
 def test_confirmed_contents_stay_readable(cluster):
@@ -98,8 +116,8 @@ def test_refused_write_of_former_holder_is_a_loss(cluster, fault):
             f"len(files := [open(f'{mount}/{{name}}', 'wb', 0) for name in ('partial', 'taken')])"
         ) == "2"
         assert holder.evaluate_expression(
-            "fcntl.flock(file, fcntl.LOCK_EX) or files[0].write(b'head')"
-            " and any(os.close(os.dup(output.fileno())) for output in files)") == "False"
+            "fcntl.flock(file, fcntl.LOCK_EX)"
+            " or any(os.close(os.dup(output.fileno())) for output in files)") == "False"
         if fault == "crash":
             crash_under_writers(cluster)
         else:

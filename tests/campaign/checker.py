@@ -289,6 +289,9 @@ def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[V
     """Only a node that is itself faulty may fail an operation, and never with a wrong answer."""
     refusal_ids = set(map(id, list_lost_write_refusals(operations, faults)))
     for operation in operations:
+        if operation.name == "refused_open" and not any(
+                operation.node in fault.nodes and fault.start <= operation.end for fault in faults):
+            yield Violation("error", "a read-only open failed with EIO", [operation])
         if is_answered(operation) or id(operation) in refusal_ids:
             continue
         # A crash fails the writable descriptors, and until their close each new name of their file.

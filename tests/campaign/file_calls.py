@@ -9,7 +9,7 @@ from posix_support import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_ra
 
 from .contents import (MIN_SIZE, compute_digest, generate_contents, identify_contents,
                        parse_version, split_log)
-from .history import XATTR_SUFFIX, Operation, Recorder
+from .history import XATTR_SUFFIX, Operation, Recorder, refused_open_paths
 from .mappings import copy_memory, map_file
 
 READ_SIZE = WRITE_SIZE = 256 * 1024
@@ -59,6 +59,7 @@ def open_for_reading(path: str) -> int:
     except OSError as error:
         if error.errno != errno.EIO:
             raise
+        refused_open_paths.append(path)
         return os.open(path, os.O_RDWR)
 
 

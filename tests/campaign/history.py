@@ -53,6 +53,10 @@ class Violation:
         return "\n    ".join([f"{self.kind}: {self.description}", *map(str, self.operations)])
 
 
+# The paths whose read-only open has failed with EIO within the operation that is running.
+refused_open_paths: list[str] = []
+
+
 class Recorder:
     """Writes each request before it is sent, so that the record survives the client's death."""
 
@@ -72,6 +76,8 @@ class Recorder:
             self.is_disconnected |= operation.error in DISCONNECTION_ERRORS
         operation.end = time.time()
         self._write_line([operation.start, operation.end, operation.result, operation.error])
+        if refused_open_paths:
+            self.run_operation("refused_open", "", lambda: None, file=refused_open_paths.pop())
         return operation
 
     def _write_line(self, fields: list[Any]) -> None:

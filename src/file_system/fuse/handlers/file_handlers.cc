@@ -137,6 +137,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
     if (!request.status.is_abandoned) file->record->ExchangeFailedWriter(std::nullopt);
     RecordInodeChange(context_, request, file->inode, request.node);
   }
+  handles_.RecordUnconfirmedWrite(file->inode);
   handles_.MirrorFlushState(file->inode);
   request.SendReply(fuse_write_out{.size = static_cast<uint32_t>(size)});
   co_return Result<>{};

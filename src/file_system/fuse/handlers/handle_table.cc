@@ -6,6 +6,13 @@
 #include "fuse/pages/mapped_stores.h"
 
 namespace wutong::fuse {
+namespace {
+
+// A write of this age must be durable, so it must stay readable: LevelDB deletes a log that it
+// cannot open.
+constexpr Duration kDurableWriteAge = 5s;
+
+}  // namespace
 
 void HandleTable::CloseAllHandles(TaskScope& scope) {
   std::vector<Task<>> closes;
@@ -114,6 +121,24 @@ void HandleTable::MirrorFlushState(fs::InodeNumber inode) {
 
 void HandleTable::RecordEmptyFile(fs::InodeNumber inode) {
   if (writers_.HasFile(inode)) unconfirmed_files_.StoreRecord({inode});
+}
+
+void HandleTable::RecordUnconfirmedWrite(fs::InodeNumber inode) {
+  UnconfirmedFileRecord* const record = unconfirmed_files_.FindRecord(inode);
+  if (record == nullptr || record->expiry_time) return;
+  record->expiry_time = context_.loop.GetTime() + kDurableWriteAge;
+  expiries_.emplace_back(*record->expiry_time, inode);
+  if (expiries_.size() == 1) expiry_scope_.Spawn(ExpireUnconfirmedFiles());
+}
+
+Task<> HandleTable::ExpireUnconfirmedFiles() {
+  for (; !expiries_.empty(); expiries_.pop_front()) {
+    const auto [time, inode] = expiries_.front();
+    const TimePoint now = context_.loop.GetTime();
+    if (now < time) co_await Sleep(time - now);
+    const UnconfirmedFileRecord* const record = unconfirmed_files_.FindRecord(inode);
+    if (record != nullptr && record->expiry_time == time) RecordConfirmedContents(inode);
+  }
 }
 
 void HandleTable::RecordVolatileState(fs::HandleId handle) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -71,12 +72,14 @@ class HandleTable {
 
   // These keep the file's UnconfirmedFileRecord current. Call them before the reply.
   void RecordEmptyFile(fs::InodeNumber inode);
+  void RecordUnconfirmedWrite(fs::InodeNumber inode);
   void RecordConfirmedContents(fs::InodeNumber inode) { unconfirmed_files_.EraseRecord(inode); }
 
   void ReportWriteFailure(std::string_view operation, fs::InodeNumber inode, const Error& error);
 
  private:
   void MirrorHandle(fs::HandleId handle, bool is_directory, const Request* open_request = nullptr);
+  Task<> ExpireUnconfirmedFiles();
 
   HandlerContext& context_;
   SharedTable<HandleRecord>& records_ = context_.state.crash_state.handles;
@@ -86,6 +89,9 @@ class HandleTable {
   std::map<fs::HandleId, OpenFile>& files_ = context_.state.open_files;
   FileWriters writers_{context_.loop, context_.file_system, context_.processes};
   int64_t& failed_write_count_ = context_.loop.GetMetrics().GetValue("fuse_failed_writes_total");
+  std::deque<std::pair<TimePoint, fs::InodeNumber>>
+      expiries_;  // Of `unconfirmed_files_`, in order.
+  TaskScope expiry_scope_{context_.loop};
 };
 
 }  // namespace wutong::fuse

@@ -16,14 +16,6 @@ std::vector<HandleRecord> ListKernelHandles(const CrashMemory& memory,
   return handles;
 }
 
-std::set<fs::InodeNumber> ListUnconfirmedFiles(const CrashMemory& memory) {
-  std::set<fs::InodeNumber> inodes;
-  for (const UnconfirmedFileRecord& file : memory.unconfirmed_files.ListRecords()) {
-    inodes.insert(file.key);
-  }
-  return inodes;
-}
-
 SavedWriterState RecoverWriterState(const HandleRecord& handle) {
   SavedWriterState saved{.has_writer_failed = handle.has_writer_failed,
                          .was_writer_killed = handle.was_writer_killed};
@@ -75,7 +67,10 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
                                            file.has_ambiguous_name, /*is_removed_locally=*/false,
                                            file.needs_handle_lock);
   }
-  const std::set<fs::InodeNumber> unconfirmed_inodes = ListUnconfirmedFiles(memory);
+  std::set<fs::InodeNumber> unconfirmed_inodes;
+  for (const UnconfirmedFileRecord& file : memory.unconfirmed_files.ListRecords()) {
+    if (!file.expiry_time) unconfirmed_inodes.insert(file.key);
+  }
   for (const HandleRecord& handle : ListKernelHandles(memory, unanswered_uniques)) {
     saved.open_files.push_back({.handle = handle.key,
                                 .inode = handle.inode,
@@ -153,9 +148,9 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
     saved.refused_inodes.insert(file.key);
   }
   // The job of such a writer has outlived the crash, and may ignore its errors and copy the file.
-  for (const fs::InodeNumber inode : ListUnconfirmedFiles(memory)) {
-    if (!resumable_inodes.contains(inode) || lost_inodes.contains(inode)) {
-      saved.refused_inodes.insert(inode);
+  for (const UnconfirmedFileRecord& file : memory.unconfirmed_files.ListRecords()) {
+    if (!resumable_inodes.contains(file.key) || lost_inodes.contains(file.key)) {
+      saved.refused_inodes.insert(file.key);
     }
   }
   for (auto& [inode, file] : files) {

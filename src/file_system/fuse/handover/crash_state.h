@@ -61,11 +61,13 @@ struct FlushedFileRecord {
 };
 
 // A file that has no confirmed contents: a writer has found it empty or has emptied it, and neither
-// a synchronization nor the last close of its writers has followed.
+// a synchronization nor the last close of its writers has followed. No write to it is so old that
+// it must be durable.
 struct UnconfirmedFileRecord {
   static constexpr size_t kCapacity = size_t{1} << 16;  // Exceeds the limit of writable handles.
 
   fs::InodeNumber key = 0;
+  std::optional<TimePoint> expiry_time;  // Set by the first write.
 };
 
 // A file of FileSystem::ListPendingLosses or ListRefusedFiles.

@@ -40,6 +40,7 @@ std::vector<SavedOpenFile> HandleTable::SaveHandles() const {
   std::vector<SavedOpenFile> saved;
   for (const auto& [handle, file] : files_) {
     CHECK(!file.is_closing && file.call_count == 0);
+    const UnconfirmedFileRecord* const unconfirmed = unconfirmed_files_.FindRecord(file.inode);
     saved.push_back({.handle = handle,
                      .inode = file.inode,
                      .serial_number = file.serial_number,
@@ -56,7 +57,7 @@ std::vector<SavedOpenFile> HandleTable::SaveHandles() const {
                      .was_listed = file.was_listed,
                      .writer = file.writer.SaveState(),
                      .is_program = file.is_program,
-                     .is_unconfirmed = unconfirmed_files_.FindRecord(file.inode) != nullptr});
+                     .is_unconfirmed = unconfirmed != nullptr && !unconfirmed->expiry_time});
     if (file.listing_offsets) saved.back().listing_offsets = file.listing_offsets->GetOffsets();
   }
   return saved;

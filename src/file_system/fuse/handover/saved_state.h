@@ -84,7 +84,7 @@ struct SavedOpenFile {
   std::vector<uint64_t> listing_offsets;  // Empty unless a 32-bit program lists it.
   SavedWriterState writer;
   bool is_program = false;
-  bool is_unconfirmed = false;  // Its file has an UnconfirmedFileRecord.
+  bool is_unconfirmed = false;  // Its file has an UnconfirmedFileRecord, and no write.
 };
 
 // The kernel inode of an open regular file.
