@@ -10,6 +10,6 @@
 
 **Tests.** `test_refused_write_of_former_holder_is_a_loss` and `LostWriteTest.WriteThatALostFileLockRefusesIsALoss`.
 
-**Cost.** The first refused write of a descriptor waits for the file's lock and one record. After a pause, a locked file that no peer has changed can now need a release, as after a crash.
+**Cost.** The first refused write of a descriptor waits for the file's lock and one record. After a pause, a locked file that no peer has changed can now need a release, as after a crash. So can a holder's log: RocksDB does not open until its `LOG`, which it renames, is released or removed.
 
 **Not covered.** A refused `ftruncate` or `fallocate` without a write, and a descriptor that was opened after the fence.

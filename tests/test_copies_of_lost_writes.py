@@ -149,3 +149,14 @@ def test_nfs_server_gets_own_report_and_is_refused_only_briefly(cluster):
         wait_until(lambda: server.evaluate_expression("bool(file := open(path, 'rb'))") == "True")
         assert [server.evaluate_expression("os.fsync(file)") for _ in range(2)] == ["EIO", "None"]
         assert get_errno(shutil.copyfile, mount / "partial", mount / "frame") == errno.EIO
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a peer's write leaves the file new")
+def test_log_that_only_peer_has_written_stays_readable(cluster):
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "log", "ab") as writer:
+        with (peer / "log").open("ab") as file:
+            file.write(b"head")
+        crash_under_writers(cluster, writer)
+    assert (peer / "log").read_bytes() == b"head"
+    assert (mount / "log").read_bytes() == b"head"
