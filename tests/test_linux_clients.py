@@ -2,7 +2,9 @@
 
 import contextlib
 import fcntl
+import itertools
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -14,7 +16,8 @@ from posix_support import requires_root
 pytestmark = [requires_root, pytest.mark.skipif(os.environ.get("WUTONG_FULL_SIZE") != "1",
                                                 reason="boots an emulated machine for each test")]
 
-SAVED_FILE_COUNT = 40_000  # Exceeds a node's limit of writable descriptors.
+# Ganesha's share exceeds a node's limit of 32,768 writable descriptors.
+SAVED_FILE_COUNTS = {"nfs3": 17_000, "nfs4": 17_000, "smb": 6_000}
 BATCH_SIZE = 200
 
 
@@ -23,19 +26,24 @@ def cluster(create_cluster):
     return create_cluster(settings={"crash_timeout_seconds": 600})
 
 
-@pytest.fixture(params=["nfs3", "nfs4", "smb"])
-def evaluate(request, cluster, local_directory, tmp_path):
-    """Evaluates an expression on a client of the gateway on node 0."""
+@pytest.fixture
+def start_client(cluster, local_directory, tmp_path):
+    """Returns a function that starts a client of the gateway on node 0."""
     cluster.mounts[1].chmod(0o777)
-    with contextlib.closing(Gateway(local_directory, cluster.mounts[0])) as gateway:
-        if request.param == "smb":
-            start_samba(gateway)
-        else:
-            start_ganesha(gateway, 3)
-            gateway.run_command("sh", "-ec", "mkdir /var/lib/nfs/sm /var/lib/nfs/sm.bak;"
-                                             "rpc.statd --no-notify >/dev/null")
-        with LinuxClient(gateway, request.param, tmp_path) as client:
-            yield client.evaluate_expression
+    with contextlib.ExitStack() as stack:
+        gateway = stack.enter_context(
+            contextlib.closing(Gateway(local_directory, cluster.mounts[0])))
+        start_samba(gateway)
+        start_ganesha(gateway, 3)
+        gateway.run_command("sh", "-ec", "mkdir /var/lib/nfs/sm /var/lib/nfs/sm.bak;"
+                                         "rpc.statd --no-notify >/dev/null")
+        yield lambda protocol: stack.enter_context(
+            LinuxClient(gateway, protocol, tmp_path / protocol))
+
+
+@pytest.fixture(params=list(SAVED_FILE_COUNTS))
+def evaluate(request, start_client):
+    return start_client(request.param).evaluate_expression
 
 
 def create_shared_file(path, content):
@@ -83,14 +91,24 @@ def test_client_that_has_lost_its_lock_keeps_record_of_peer(cluster, evaluate, e
     assert path.read_bytes() == b"head"
 
 
-def test_client_saves_many_files(cluster, evaluate):
-    for batch in range(SAVED_FILE_COUNT // BATCH_SIZE):
-        directory = cluster.mounts[1] / str(batch)
-        directory.mkdir()
-        directory.chmod(0o777)  # Samba does not take a guest for the owner of its own directory.
-        assert evaluate(
-            f"all(__import__('pathlib').Path(f'{batch}/{{index}}')"
-            f".write_text(f'{batch} {{index}}') for index in range({BATCH_SIZE}))") == "True"
-    for batch in range(SAVED_FILE_COUNT // BATCH_SIZE):
-        for index in range(BATCH_SIZE):
-            assert (cluster.mounts[1] / f"{batch}/{index}").read_text() == f"{batch} {index}"
+def test_clients_save_many_files(cluster, start_client):
+    clients = {protocol: start_client(protocol) for protocol in SAVED_FILE_COUNTS}
+
+    def save_files(protocol):
+        evaluate = clients[protocol].evaluate_expression
+        assert evaluate("bool(pool := __import__('concurrent.futures').futures"
+                        ".ThreadPoolExecutor(4))") == "True"
+        names = [f"{protocol}.{index}"
+                 for index in range(SAVED_FILE_COUNTS[protocol] // BATCH_SIZE)]
+        for name in names:
+            (cluster.mounts[1] / name).mkdir()
+            # Samba does not take a guest for the owner of a directory that it has made.
+            (cluster.mounts[1] / name).chmod(0o777)
+            assert evaluate(
+                "all(pool.map(lambda path: __import__('pathlib').Path(path).write_text(path),"
+                f" (f'{name}/{{index}}' for index in range({BATCH_SIZE}))))") == "True"
+        return [f"{name}/{index}" for name in names for index in range(BATCH_SIZE)]
+
+    with ThreadPoolExecutor(len(clients)) as executor:
+        for path in itertools.chain.from_iterable(executor.map(save_files, clients)):
+            assert (cluster.mounts[1] / path).read_text() == path
