@@ -59,6 +59,33 @@ TEST_F(LateCallerTest, RefreshFollowsDecrementOfLinkCount) {
   EXPECT_EQ(GetInode().attributes.nlink, 1);
 }
 
+TEST_F(LateCallerTest, ReleaseOfWriteBackDescriptorOfLargeFileIsAnsweredByWorker) {
+  const FuseNodeId node = GetInode().node;
+  ASSERT_TRUE(RunTask(
+      kPeer, GetFileSystem(kPeer).SetAttributes(std::to_underlying(node), {.size = 8 * kMiB})));
+  ASSERT_TRUE(WaitForCall(StartStat()));
+  MapFirstPage();
+  constexpr uint64_t kWriteBackHandle = UINT64_MAX - 1;
+  ASSERT_TRUE(SendRequest(FUSE_RELEASE, EncodeArguments(fuse_release_in{kWriteBackHandle}), node));
+  EXPECT_TRUE(GetMount().GetState().policy.large_files.ContainsFile(node));
+}
+
+TEST(StarvedCallerTest, UnappliedLookupDoesNotBlockItsDirectory) {
+  for (const bool supports_entry_expiry : {true, false}) {
+    ScriptedFarm farm(SystemCall::kPathWalk, {supports_entry_expiry});
+    farm.RunFor(2s);
+    ASSERT_TRUE(farm.LookUpName("a"));
+    ASSERT_GT(farm.LookUpName("a").value().entry_valid, 0);
+    farm.GetThread().state = {.is_runnable = true};
+    farm.GetThread().has_idle_priority = true;
+    farm.Call(kPeer, &PathClient::RemoveDirectory, "/a");
+    ModelKernel& kernel = farm.GetKernel();
+    EXPECT_TRUE(farm.RunTask(
+        kMountedNode, kernel.SendRequest(kernel.AddThread(0), FUSE_GETATTR, FuseNodeId::kRoot,
+                                         EncodeArguments(fuse_getattr_in{}))));
+  }
+}
+
 TEST_F(LateCallerTest, OpenIsCheckedIfModeWasRefreshedAfterKernelCheck) {
   SetUser(1000);
   const FuseNodeId node = GetInode().node;

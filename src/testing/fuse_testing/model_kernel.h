@@ -56,7 +56,8 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
     std::string removed_name;  // Empty if the node cannot read the paths of `system_call`.
     std::string removed_parent_path;
     bool is_kernel_thread = false;
-    std::string created_path;  // Of an open with O_CREAT, or the target of a rename.
+    std::string created_path;        // Of an open with O_CREAT, or the target of a rename.
+    bool has_idle_priority = false;  // It gets CPU time only from BoostThreads.
   };
   using InodePointer = std::shared_ptr<ModelInode>;
 
@@ -167,7 +168,13 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
                                                   uint64_t /*serial_number*/) override {
     return ReadThreadStates(std::move(thread_ids));
   }
-  Task<> BoostThreads(std::vector<ThreadId> /*thread_ids*/) override { co_return; }
+  Task<> BoostThreads(std::vector<ThreadId> thread_ids) override {
+    for (const ThreadId id : thread_ids) {
+      Thread& thread = threads_.at(std::to_underlying(id));
+      if (thread.has_idle_priority) thread.state.cpu_time += 1ms;
+    }
+    co_return;
+  }
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) override {
     co_return threads_[std::to_underlying(thread_id)].removed_name == name;

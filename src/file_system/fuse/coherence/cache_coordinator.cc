@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kSweepInterval = 100ms;
 static_assert(kSweepInterval + kMaxTimeoutRounding < kLeaseMargin);
-// A possible reader, or a caller that delays a peer, gets the node's priority after this long.
+// A possible reader, or a caller that delays another, gets the node's priority after this long.
 constexpr Duration kBoostDelay = 50ms;
 
 // The intervals between the checks of a condition that nothing signals.
@@ -105,7 +105,8 @@ bool CacheCoordinator::MayHaveManyPages(const InodeRecord& record) {
 void CacheCoordinator::ReleaseLargeFile(FuseNodeId node, uint64_t unique) {
   policy_.large_files.AddFile(node);
   // Until the reply, the kernel cannot be evicting the inode.
-  if (const InodePointer record = policy_.inodes.FindRecord(node); record->has_file_timeout) {
+  if (const InodePointer record = policy_.inodes.FindRecord(node);
+      record && record->has_file_timeout) {
     InvalidateAttributes(record);
   }
   tasks_.Spawn(kernel_.ReleaseLargeFile(unique));
@@ -116,8 +117,13 @@ Task<> CacheCoordinator::WaitForCalls(CallList calls) {
     std::erase_if(calls, [](const auto& call) { return call->state != Call::State::kAnswered; });
     return calls.empty();
   };
+  TimePoint boost_time = loop_.GetTime() + kBoostDelay;
   for (PollIntervals intervals; !remove_applied_calls();) {
     co_await CheckCalls(calls);
+    if (!remove_applied_calls() && loop_.GetTime() > boost_time) {
+      co_await processes_.BoostThreads(ListThreads(calls));
+      boost_time = loop_.GetTime() + kBoostDelay;
+    }
     if (!remove_applied_calls()) co_await Sleep(intervals.TakeInterval());
   }
 }
@@ -493,15 +499,15 @@ void CacheCoordinator::ExpireSuspectEntries(const EntryList& entries) {
 
 Task<> CacheCoordinator::ExpireEntries(EntryList entries) {
   const FuseNodeId directory = entries.front()->key.parent;
-  // Dropping a present entry would detach the mounts on it. Its timeout ends it instead.
-  if (!kernel_.GetFeatures().supports_entry_expiry) std::erase_if(entries, IsPresent);
-  if (entries.empty()) co_return;
   CallList calls;
-  std::vector<std::string> names;
   for (const auto& entry : entries) {
     calls.insert(calls.end(), entry->calls.begin(), entry->calls.end());
-    names.push_back(entry->key.name);
   }
+  // Dropping a present entry would detach the mounts on it. Its timeout ends it instead.
+  if (!kernel_.GetFeatures().supports_entry_expiry) std::erase_if(entries, IsPresent);
+  if (entries.empty()) co_return co_await WaitForCalls(std::move(calls));  // These start it.
+  std::vector<std::string> names;
+  for (const auto& entry : entries) names.push_back(entry->key.name);
   entry_invalidation_count_ += std::ssize(names);
   const auto time = std::ranges::any_of(entries, IsPresent)
                         ? suspect_entry_times_.insert(policy_.lookups.GetTime())
@@ -575,17 +581,7 @@ Task<> CacheCoordinator::RunGracePeriod(std::vector<std::shared_ptr<bool>> end_f
   for (const ThreadId thread_id : co_await processes_.ListRunnableThreads()) {
     calls.push_back(policy_.calls.ObserveThread(thread_id, loop_.GetTime()));
   }
-  const auto boost_starved_threads = [&]() -> Task<> {
-    while (true) {
-      co_await Sleep(kBoostDelay);
-      std::vector<ThreadId> starved_ids;
-      for (const CallPointer& call : calls) {
-        if (!call->IsApplied()) starved_ids.push_back(call->thread_id);
-      }
-      co_await processes_.BoostThreads(std::move(starved_ids));
-    }
-  };
-  co_await RunUntil(WaitForCalls(calls), boost_starved_threads());
+  co_await WaitForCalls(std::move(calls));
   for (const std::shared_ptr<bool>& has_ended : end_flags) *has_ended = true;
 }
 

@@ -17,7 +17,13 @@ bool AnswerWriteBackRequest(HandlerContext& context, const DeviceMessage& messag
     case FUSE_FLUSH:
     case FUSE_RELEASE:
       if (message.GetArguments().ReadStruct<uint64_t>() != kHandle) return false;
-      kernel.SendReply(header.unique, 0, {});
+      if (const InodePointer record = context.policy.inodes.FindRecord(FuseNodeId{header.nodeid});
+          header.opcode == FUSE_RELEASE &&
+          (!record || CacheCoordinator::MayHaveManyPages(*record))) {
+        context.cache.ReleaseLargeFile(FuseNodeId{header.nodeid}, header.unique);
+      } else {
+        kernel.SendReply(header.unique, 0, {});
+      }
       return true;
     case FUSE_OPEN: {
       if (!kernel.IsWriteBackThread(header.pid)) return false;

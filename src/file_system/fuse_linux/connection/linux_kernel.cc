@@ -172,20 +172,25 @@ void LinuxKernel::GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeou
   guard_->BeginReply(cutoff, attribute_timeout, entry_timeout);
 }
 
+int LinuxKernel::SendNotification(fuse_notify_code code, iovec message) {
+  return eviction_monitor_.RunNotification(
+      [&] { return WriteMessage(cloned_fd_.Get(), 0, code, {&message, 1}); });
+}
+
 bool LinuxKernel::QueueMarker(FuseNodeId node, uint64_t marker, uint64_t offset, uint32_t size) {
   const fuse_notify_retrieve_out message{
       .notify_unique = marker, .nodeid = std::to_underlying(node), .offset = offset, .size = size};
-  return WriteMessage(cloned_fd_.Get(), 0, FUSE_NOTIFY_RETRIEVE, {{MakeSegment(message)}}) == 0;
+  return SendNotification(FUSE_NOTIFY_RETRIEVE, MakeSegment(message)) == 0;
 }
 
 // Storing no bytes changes nothing.
 bool LinuxKernel::HasInode(FuseNodeId node) {
   const fuse_notify_store_out message{.nodeid = std::to_underlying(node)};
-  return WriteMessage(cloned_fd_.Get(), 0, FUSE_NOTIFY_STORE, {{MakeSegment(message)}}) != ENOENT;
+  return SendNotification(FUSE_NOTIFY_STORE, MakeSegment(message)) != ENOENT;
 }
 
 bool LinuxKernel::InvalidateAttributes(FuseNodeId node) {
-  return InvalidateInode(cloned_fd_.Get(), node);
+  return eviction_monitor_.RunNotification([&] { return InvalidateInode(cloned_fd_.Get(), node); });
 }
 
 Task<> LinuxKernel::InvalidateLargeFile(FuseNodeId node) {

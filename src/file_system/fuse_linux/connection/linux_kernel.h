@@ -5,6 +5,7 @@
 
 #include "fuse/kernel_connection.h"
 #include "fuse_linux/connection/connection.h"
+#include "fuse_linux/connection/eviction_monitor.h"
 #include "fuse_linux/connection/large_replies.h"
 #include "fuse_linux/connection/mapped_file_descriptors.h"
 #include "fuse_linux/connection/timeout_guard.h"
@@ -71,6 +72,8 @@ class LinuxKernel final : public KernelConnection {
   }
 
  private:
+  // Returns 0 or the errno. Call it on the event loop.
+  int SendNotification(fuse_notify_code code, iovec message);
   // Call it on a worker.
   Result<real_runtime::OwnedDescriptor> OpenNode(FuseNodeId node) const;
 
@@ -85,6 +88,7 @@ class LinuxKernel final : public KernelConnection {
   bool has_reported_refresh_failure_ = false;
   std::unique_ptr<MappedFileDescriptors> mapped_files_;
   LargeReplies large_replies_;
+  EvictionMonitor eviction_monitor_;
   std::unique_ptr<TimeoutGuard> guard_;
   std::unique_ptr<Watchdog> watchdog_;
   WorkerPool workers_{cloned_fd_.Get()};

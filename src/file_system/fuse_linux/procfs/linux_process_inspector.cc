@@ -1,6 +1,5 @@
 #include "fuse_linux/procfs/linux_process_inspector.h"
 
-#include <linux/futex.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -227,13 +226,8 @@ ThreadId LinuxProcessInspector::FindProcessId(ThreadId thread_id) const {
   return fuse::FindProcessId(thread_id);
 }
 
-// Locking a priority-inheritance futex fails with ESRCH if its owner has passed futex_exit_release,
-// which do_exit calls before it closes the descriptors. Unlike a read from /proc, this never
-// blocks.
 bool LinuxProcessInspector::IsThreadExiting(uint32_t pid) const {
-  uint32_t futex = pid;
-  return pid != 0 && syscall(SYS_futex, &futex, FUTEX_TRYLOCK_PI, 0, nullptr, nullptr, 0) != 0 &&
-         errno == ESRCH;
+  return fuse::IsThreadExiting(pid);
 }
 
 // Signal 0 only checks that the thread exists in the process.

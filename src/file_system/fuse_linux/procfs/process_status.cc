@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/futex.h>
 #include <linux/xattr.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -157,6 +158,15 @@ bool IsThreadBeingKilled(ThreadId thread_id) {
          (!status.HasAddressSpace() && IsExitingBySignal(ReadThreadFile(thread_id, "stat")));
 }
 
+// Locking a priority-inheritance futex fails with ESRCH if its owner has passed futex_exit_release,
+// which do_exit calls before it closes the descriptors. Unlike a read from /proc, this never
+// blocks.
+bool IsThreadExiting(uint32_t pid) {
+  uint32_t futex = pid;
+  return pid != 0 && syscall(SYS_futex, &futex, FUTEX_TRYLOCK_PI, 0, nullptr, nullptr, 0) != 0 &&
+         errno == ESRCH;
+}
+
 std::vector<ThreadId> ListAncestors(ThreadId thread_id) {
   if (thread_id == ThreadId::kInvisible) return {thread_id};
   std::vector<ThreadId> ancestors = ListParentChain(thread_id);
@@ -208,6 +218,9 @@ ThreadState ReadThreadState(ThreadId thread_id) {
       return sleeping;
     }
   }
+  if (!status.HasAddressSpace() && IsThreadExiting(std::to_underlying(thread_id))) {
+    return {.has_exited = true};
+  }
   const std::string statistics = ReadThreadFile(thread_id, "schedstat");
   int64_t nanoseconds = 0;
   std::from_chars(statistics.data(), statistics.data() + statistics.size(), nanoseconds);
@@ -225,6 +238,18 @@ std::vector<ThreadId> ListRunnableThreads() {
     }
   }
   return runnable_ids;
+}
+
+// A read of "stack" waits for an execve(2) in progress.
+std::vector<ThreadId> ListEvictingThreads() {
+  std::vector<ThreadId> thread_ids = ListRunnableThreads();
+  std::erase_if(thread_ids, [](ThreadId thread_id) {
+    const std::string text = ReadThreadFile(thread_id, "status");
+    if (ThreadStatus(text).IsLoadingProgram()) return true;
+    const std::string stack = ReadThreadFile(thread_id, "stack");
+    return !stack.contains(" evict+") && !stack.contains(" iput+");
+  });
+  return thread_ids;
 }
 
 std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {

@@ -20,6 +20,8 @@ bool HasFatalSignal(std::string_view text);
 // signal. It closes its files then, and the signal may no longer be pending.
 bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(ThreadId thread_id);
+// Implements ProcessInspector::IsThreadExiting. Never blocks.
+bool IsThreadExiting(uint32_t pid);
 // Implements ProcessInspector::ListAncestors.
 std::vector<ThreadId> ListAncestors(ThreadId thread_id);
 // Implements ProcessInspector::IsGateway. Never blocks.
@@ -31,10 +33,13 @@ bool HasClosedFiles(ThreadId thread_id);
 // Returns whether `stack`, the text of /proc/PID/stack, shows a thread that is allocating the inode
 // of a reply. It has not started that reply's timeouts.
 bool IsAllocatingInode(std::string_view stack);
-// Such a thread counts as runnable. Reading its stack needs CAP_SYS_ADMIN.
+// Such a thread counts as runnable. Reading its stack needs CAP_SYS_ADMIN. An exiting thread does
+// not: it is in no read or lookup, and cannot inherit a priority.
 ThreadState ReadThreadState(ThreadId thread_id);
 // Includes those that sleep uninterruptibly, and omits the threads of this process.
 std::vector<ThreadId> ListRunnableThreads();
+// Returns the threads of other processes that wait for a CPU while they evict an inode.
+std::vector<ThreadId> ListEvictingThreads();
 // Returns nullopt while the thread is runnable.
 std::optional<SystemCall> ReadSystemCall(ThreadId thread_id);
 // Returns nullopt if the thread is not visible.

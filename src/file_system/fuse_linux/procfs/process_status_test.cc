@@ -3,11 +3,16 @@
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <future>
+#include <map>
 #include <thread>
+
+#include "fuse_linux/procfs/proc_reader.h"
+#include "fuse_linux/procfs/thread_files.h"
 
 namespace wutong::fuse {
 namespace {
@@ -81,20 +86,52 @@ TEST(ProcessStatusTest, SleepForInodeMemoryDiffersFromSleepForLock) {
       "[<0>] folio_wait_bit_common+0x13d/0x350\n[<0>] fuse_iget+0xf1/0x270 [fuse]\n"));
 }
 
-// Reads the state of a thread that has these files. Returns nullopt without root.
-std::optional<ThreadState> ReadStateFromFiles(std::string_view status, std::string_view wchan) {
-  std::optional<ThreadState> state;
+// Returns the value of `read_thread` for a thread that has `files`, or nullopt without root.
+template <typename Function>
+auto ReadFromFiles(ThreadId thread_id, const std::map<std::string, std::string>& files,
+                   Function read_thread) {
+  std::optional<std::invoke_result_t<Function, ThreadId>> result;
   std::thread([&] {
     if (unshare(CLONE_NEWNS) != 0 ||
         mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
-        mount("none", "/proc/1", "tmpfs", 0, nullptr) != 0) {
+        mount("none", GetThreadPath(thread_id, "").c_str(), "tmpfs", 0, nullptr) != 0) {
       return;
     }
-    std::ofstream("/proc/1/status") << "Name:\tblender\n" << status;
-    std::ofstream("/proc/1/wchan") << wchan;
-    state = ReadThreadState(ThreadId{1});
+    for (const auto& [name, text] : files) std::ofstream(GetThreadPath(thread_id, name)) << text;
+    result = read_thread(thread_id);
   }).join();
-  return state;
+  return result;
+}
+
+std::optional<ThreadState> ReadStateFromFiles(const std::string& status, const std::string& wchan,
+                                              ThreadId thread_id = ThreadId{1}) {
+  return ReadFromFiles(thread_id, {{"status", "Name:\tblender\n" + status}, {"wchan", wchan}},
+                       ReadThreadState);
+}
+
+TEST(ProcessStatusTest, ExitingThreadIsNotRunnable) {
+  const pid_t child_id = fork();
+  if (child_id == 0) _exit(0);
+  siginfo_t information{};
+  ASSERT_EQ(waitid(P_PID, child_id, &information, WEXITED | WNOWAIT), 0);
+  const std::optional<ThreadState> state =
+      ReadStateFromFiles("State:\tR (running)\n", "0", static_cast<ThreadId>(child_id));
+  waitpid(child_id, nullptr, 0);
+  if (!state) GTEST_SKIP() << "needs root";
+  EXPECT_FALSE(state->is_runnable);
+}
+
+TEST(ProcessStatusTest, SystemCallOfLoadingOrExitingThreadIsNotRead) {
+  const auto may_be_in_read = [](const std::string& status) {
+    return ReadFromFiles(ThreadId{1},
+                         {{"status", "Name:\tblender\n" + status}, {"syscall", "running"}},
+                         [](ThreadId thread_id) { return MayBeInCachedRead(thread_id, {}, true); });
+  };
+  const std::optional<bool> is_reading = may_be_in_read("VmSize:\t 80 kB\nVmExe:\t 4 kB\n");
+  if (!is_reading) GTEST_SKIP() << "needs root";
+  EXPECT_TRUE(*is_reading);
+  EXPECT_EQ(may_be_in_read("VmSize:\t 80 kB\nVmExe:\t 0 kB\n"), false);
+  EXPECT_EQ(may_be_in_read(""), false);
 }
 
 // A fully preemptible kernel can preempt a thread between prepare_to_wait and finish_wait.

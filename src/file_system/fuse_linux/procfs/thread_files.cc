@@ -27,6 +27,10 @@ bool IsSameFile(const std::string& path, const MountedFile& file) {
 }
 
 bool MayBeInCachedRead(ThreadId thread_id, const MountedFile& file, bool has_direct_mappings) {
+  // A read of "syscall" waits for an execve(2), whose FLUSH can wait for the caller of this.
+  const std::string text = ReadThreadFile(thread_id, "status");
+  const ThreadStatus status(text);
+  if (status.IsLoadingProgram() || !status.HasAddressSpace()) return false;
   const auto call = ParseCallRegisters(ReadThreadFile(thread_id, "syscall"));
   if (!call) return true;
   const auto descriptor = static_cast<uint32_t>(call->arguments[0]);
