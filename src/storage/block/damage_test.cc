@@ -480,6 +480,26 @@ TEST_F(DamageTest, ReturningDiskRepairsUnreadDamageBeforeItDisplacesItsReplaceme
   EXPECT_EQ(CountCorruptBlocks(), 0);
 }
 
+// Its journal has a row in the range of the leaf, with an older version than another row there.
+TEST_F(DamageTest, ReturningDiskWithLostLeafDisplacesItsReplacement) {
+  WriteBlocks();
+  const size_t returning = cluster_.GetSecondIndex();
+  const Block block = cluster_.ReadBlock(kDamagedIndex).value();
+  Block late_write = block;
+  ++late_write.version;
+  for (const size_t node : {size_t{0}, returning}) {
+    ASSERT_TRUE(cluster_.RunTask(node, cluster_.GetStore(node).Write({late_write}, {})));
+  }
+  cluster_.KillAndFence(returning);
+  cluster_.GetSimulator().RunFor(11min);
+  DamageEveryCopy(returning, kDamagedIndex + 1);
+  cluster_.RestartAndSettle();
+  cluster_.GetSimulator().RunFor(1min);
+  EXPECT_THAT(cluster_.ListReplicaIndexes(cluster_.GetGroup()),
+              testing::UnorderedElementsAre(0, returning));
+  EXPECT_EQ(CountCorruptBlocks(returning), 0);
+}
+
 TEST_F(DamageTest, DisplacedDiskKeepsLastValidCopyUntilPlaceholdersAreRepaired) {
   WriteBlocks(5000);
   const BlockNumber number = cluster_.GetNumber(kDamagedIndex);

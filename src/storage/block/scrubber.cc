@@ -29,6 +29,15 @@ bool IsHealthy(const ServerContext& server, GroupId group) {
   return server.membership.GetMap().IsHealthy(group);
 }
 
+// On an incomplete replica, only the resync refills the range of a lost index leaf.
+bool AwaitsResync(const ServerContext& server, BlockNumber number) {
+  const GroupId group = GetGroupId(number);
+  return !HasCompleteReplica(server, group) &&
+         std::ranges::any_of(
+             server.store.ListDamagedRanges(group),
+             [number](const store::DamagedRange& item) { return item.range.Contains(number); });
+}
+
 // Whether a repair can ask every assigned disk for its copy.
 bool AreAssignedDisksOnline(const cluster::ClusterMap& map, GroupId group) {
   return std::ranges::all_of(map.groups[group].assigned_disks,
@@ -125,6 +134,7 @@ class ScrubPass {
         continue;
       }
       const BlockNumber number = blocks[i].range.first;
+      if (AwaitsResync(server_, number)) continue;
       const bool asks_all_disks =
           AreAssignedDisksOnline(server_.membership.GetMap(), GetGroupId(number));
       if (const Result<> repair = co_await server_.replicas.RepairBlock(number); !repair) {
