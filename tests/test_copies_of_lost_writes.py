@@ -92,6 +92,22 @@ def test_log_without_fsync_stays_readable_once_it_must_be_durable(cluster):
     assert (mount / "log").read_bytes().startswith(b"head")
 
 
+def test_refused_move_keeps_log_unreadable_only_for_its_thread(cluster):
+    peer, _, mount = cluster.mounts
+    (mount / "db").mkdir()
+    (mount / "db/log").write_bytes(b"head")
+    with RemoteInterpreter(mount / "db/log", "ab") as writer:
+        assert writer.evaluate_expression("file.write(b'more')") == "4"
+        crash_under_writers(cluster, writer)
+    for root in (mount, peer):
+        assert get_errno(os.rename, root / "db", root / "db.old") == errno.EIO
+        # Like a database's recovery, this lists the directory first.
+        wait_until(lambda: subprocess.run(
+            ["sh", "-c", "cat ./*"], cwd=root / "db", capture_output=True, timeout=60
+        ).stdout.startswith(b"head"))
+        assert get_errno(shutil.copyfile, root / "db/log", root / "copy") == errno.EIO
+
+
 def test_confirmed_contents_stay_readable(cluster):
     mount = cluster.mounts[2]
     with (RemoteInterpreter(mount / "synced", "wb") as synced_writer,

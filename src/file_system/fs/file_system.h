@@ -212,6 +212,7 @@ struct CallStatus {
   // Of Open and SyncFile: whether the caller is an NFS server, whose descriptors are not those of
   // its clients.
   std::function<bool()> is_gateway;
+  uint32_t thread_id = 0;  // The caller's.
 };
 
 // Caches above the file system. Each call precedes the release of the lock that covered the data,

@@ -161,9 +161,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<Entry>> Link(InodeNumber inode, InodeNumber parent, std::string name,
                            const CallStatus* call) override {
-    co_return co_await runner_.RunUpdate<Entry>(call, [&](Session& session, auto& pending) {
-      return LinkInode(session, inode, parent, name, pending);
-    });
+    const Result<Entry> entry =
+        co_await runner_.RunUpdate<Entry>(call, [&](Session& session, auto& pending) {
+          return LinkInode(session, inode, parent, name, pending);
+        });
+    if (!entry) RecordFailedNaming(entry.error(), call);
+    co_return entry;
   }
 
   Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode,
@@ -218,6 +221,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           co_await AppendMoveRefreshes(session, request, refreshes);
           co_return co_await RenameEntry(session, request, pending);
         });
+    if (!outcome) RecordFailedNaming(outcome.error(), call);
     if (outcome && !refreshes.empty()) {
       if (request.prepare_peer_wait) request.prepare_peer_wait();
       std::ignore = co_await runner_.Run<void>(
@@ -325,10 +329,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
             co_await Sleep(cached->next_open_time - session.loop.GetTime());
           }
           // If a crash has aborted the rename of this directory, this refuses its partial files.
-          if (options.access == R_OK && session.open_files.GetRefusedInodes().contains(inode)) {
+          if (options.access == R_OK && session.lost_writes.IsRefused(inode, call)) {
             const std::shared_ptr<CachedInode> known = session.inodes.Find(inode);
             if (!known || known->inode.IsDirectory()) {
-              std::ignore = co_await session.loss_index.CheckDirectory(inode);
+              const Result<> result = co_await session.loss_index.CheckDirectory(inode);
+              if (!result) RecordFailedNaming(result.error(), call);
             }
           }
           // Archivers compare the times from before and after their listing.
@@ -660,6 +665,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
  private:
+  void RecordFailedNaming(const Error& error, const CallStatus* call) {
+    if (Session* session = runner_.GetSession(); session != nullptr && error.posix_errno == EIO) {
+      session->lost_writes.RecordRefusedCaller(call);
+    }
+  }
+
   Task<Result<InodeNumber>> Remove(InodeNumber parent, std::string name, bool expects_directory,
                                    const CallStatus* call) {
     co_return co_await runner_.RunUpdate<InodeNumber>(call, [&](Session& session, auto& pending) {

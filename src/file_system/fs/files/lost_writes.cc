@@ -11,8 +11,10 @@
 namespace wutong::fs {
 namespace {
 
-// A client's copy after a failed rename has begun by then.
-constexpr Duration kGatewayRefusalTimeout = 4s;
+// Another process's copy after a failed rename has begun by then.
+constexpr Duration kRefusalTimeout = 4s;
+
+uint32_t GetThreadId(const CallStatus* call) { return call != nullptr ? call->thread_id : 0; }
 
 bool IsGateway(const CallStatus* call) {
   return call != nullptr && call->is_gateway && call->is_gateway();
@@ -135,7 +137,9 @@ Task<Result<>> LostWrites::RecordRefusedWrite(Handle& handle) {
   if (!HasLoss(*locked.cached)) RecordLoss(file.inode, {.data_version = fence_version});
   locked = LockedInode();
   const KernelCache* const cache = session_.kernel_cache;
-  if (cache != nullptr && cache->LacksConfirmedContents(file.inode)) RecordRefusal(file.inode);
+  if (cache != nullptr && cache->LacksConfirmedContents(file.inode)) {
+    RecordRefusal(file.inode, /*affects_all_threads=*/true);
+  }
   co_await WaitUntilStored(file.inode);
   co_return {};
 }
@@ -178,20 +182,32 @@ Result<> LostWrites::CheckNoLoss(const CachedInode& cached) const {
   return RefuseCall("rename or link", cached.number, "has lost writes");
 }
 
-void LostWrites::RecordRefusal(InodeNumber inode) {
-  session_.open_files.GetRefusedInodes().insert(inode);
-  refusal_times_[inode] = session_.loop.GetTime();
+void LostWrites::RecordRefusal(InodeNumber inode, bool affects_all_threads) {
+  const bool is_first = session_.open_files.GetRefusedInodes().insert(inode).second;
+  Refusal& refusal = refusals_[inode];
+  refusal = {session_.loop.GetTime(),
+             affects_all_threads || (!is_first && refusal.affects_all_threads)};
   if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordRefusal(inode, true);
+}
+
+void LostWrites::RecordRefusedCaller(const CallStatus* call) {
+  refused_thread_ids_.insert(GetThreadId(call));
+}
+
+bool LostWrites::IsRefused(InodeNumber inode, const CallStatus* call) const {
+  if (!session_.open_files.GetRefusedInodes().contains(inode)) return false;
+  const auto found = refusals_.find(inode);
+  const Refusal refusal = found != refusals_.end() ? found->second : Refusal{start_time_};
+  return session_.loop.GetTime() < refusal.time + kRefusalTimeout ||
+         ((refusal.affects_all_threads || refused_thread_ids_.contains(GetThreadId(call))) &&
+          !IsGateway(call));
 }
 
 Result<> LostWrites::CheckMayCopy(const CachedInode& cached, const CallStatus* call) {
   std::set<InodeNumber>& refused_inodes = session_.open_files.GetRefusedInodes();
   if (!refused_inodes.contains(cached.number)) return {};
   if (HasLoss(cached)) {
-    const TimePoint refusal_time =
-        refusal_times_.try_emplace(cached.number, start_time_).first->second;
-    if (session_.loop.GetTime() >= refusal_time + kGatewayRefusalTimeout && IsGateway(call))
-      return {};
+    if (!IsRefused(cached.number, call)) return {};
     return RefuseCall("open", cached.number,
                       "has lost writes, so this node permits no copy; read it on another node");
   }
@@ -199,7 +215,8 @@ Result<> LostWrites::CheckMayCopy(const CachedInode& cached, const CallStatus* c
   const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
   if (file && file->last_drop_number > 0 && file->handle_count > 1) return {};
   refused_inodes.erase(cached.number);
-  refusal_times_.erase(cached.number);
+  refusals_.erase(cached.number);
+  if (refused_inodes.empty()) refused_thread_ids_.clear();
   if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordRefusal(cached.number, false);
   return {};
 }

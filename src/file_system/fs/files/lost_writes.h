@@ -53,10 +53,15 @@ class LostWrites {
   bool HasStoredLoss(InodeNumber number, const Inode& inode) const;
   // For rename and link: fails with EIO if the file has lost writes.
   Result<> CheckNoLoss(const CachedInode& cached) const;
-  // A rename or link has failed for the file. Many programs then copy it instead.
-  void RecordRefusal(InodeNumber inode);
-  // For a read-only open: fails with EIO after RecordRefusal, while the file has lost writes. An
-  // NFS server opens a file for each GETATTR, so it is refused only for a few seconds.
+  // A rename or link has failed for the file. Many programs then copy it instead. Without
+  // `affects_all_threads`, the refusal ends after a few seconds for threads whose call has not
+  // failed, because a database may delete a log that it cannot open.
+  void RecordRefusal(InodeNumber inode, bool affects_all_threads = false);
+  // A rename or link of `call` has failed with EIO.
+  void RecordRefusedCaller(const CallStatus* call);
+  // An NFS server opens a file for each GETATTR, so it is refused only for a few seconds.
+  bool IsRefused(InodeNumber inode, const CallStatus* call) const;
+  // For a read-only open: fails with EIO if IsRefused, while the file has lost writes.
   Result<> CheckMayCopy(const CachedInode& cached, const CallStatus* call);
   // Logs that `operation` fails because `inode` `reason`, and fails with EIO.
   Result<> RefuseCall(std::string_view operation, InodeNumber inode, std::string_view reason) const;
@@ -91,7 +96,13 @@ class LostWrites {
   Condition loss_stored_;
   std::map<InodeNumber, Version> report_versions_;  // Of the calls of RecordReportedLoss.
   const TimePoint start_time_;
-  std::map<InodeNumber, TimePoint> refusal_times_;  // Of RecordRefusal.
+  struct Refusal {
+    TimePoint time;
+    bool affects_all_threads = true;
+  };
+  // Those of an earlier session are absent, and affect all threads.
+  std::map<InodeNumber, Refusal> refusals_;
+  std::set<uint32_t> refused_thread_ids_;
   std::set<InodeNumber> gateway_reports_;  // An fsync of an NFS server has reported their losses.
 };
 
