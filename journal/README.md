@@ -107,6 +107,9 @@ the [manual](../README.md#manual) describes the present.
 - [Writes under a lock returned after a fence, unless its holder had made them with `write`](1020-guarded-writes.md)
 - [A fence dropped the writes of processes without a lock](1260-what-a-fence-drops.md)
 - [The lock master keeps a directory's time](1320-the-master-keeps-directory-times.md)
+- [A stalled wait is cancelled, and no error reports it](2300-a-stalled-wait-is-cancelled.md)
+- [A first change in a directory still called the controller](2322-footprints-are-stored-at-witnesses.md)
+- [A failover waited for nodes that had never used the group](2323-a-failover-waited-for-idle-nodes.md)
 
 ### Log, write-back and space
 
@@ -200,6 +203,9 @@ the [manual](../README.md#manual) describes the present.
 - [Terminations of ephemeral nodes blocked snapshots, checks and restarts](2226-the-barrier-as-built.md)
 - [Connections are tunnelled around a broken link](2241-tunnels-around-broken-links.md)
 - [Routes show which node is faulty, and an eviction spares the last replica](2242-demotion-and-eviction-for-links.md)
+- [The bounds under overload, as built](2341-bounds-as-built.md)
+- [Liveness runs before other tasks](2342-liveness-before-other-tasks.md)
+- [Lock masters return one at a time](2345-masters-return-in-turn.md)
 
 ### The kernel adapter
 
@@ -227,6 +233,7 @@ the [manual](../README.md#manual) describes the present.
 - [A release writes mapped stores back through the node's own descriptors](1261-write-back-through-own-descriptors.md)
 - [A restart that keeps the mount](1501-restart-that-keeps-the-mount.md)
 - [A mount that survives a crash](1701-mount-that-survives-a-crash.md)
+- [Each member of a mount's state declares what a restart does to it](2422-each-member-declares-its-restart.md)
 
 ### Operation
 
@@ -285,6 +292,10 @@ the [manual](../README.md#manual) describes the present.
 - [Cold playback at 0.3x, and the idle p99](2183-two-regressions-that-were-not-real.md)
 - [The checkers only permitted `EIO` after a lost write](2205-checkers-require-the-refusal.md)
 - [The campaign's test of a rollback depended on a rare seed](2243-rollback-test-depended-on-luck.md)
+- [The main job and bad machines at full size](2058-the-main-job-and-bad-machines-at-full-size.md)
+- [The campaign reaches a large farm's modes](2340-large-farm-campaign.md)
+- [The gateways are tested with Linux's own clients](2405-tests-with-linux-clients.md)
+- [An independent check of the tests that were loosened before 0.3.0](2447-review-of-loosened-tests.md)
 
 ## Single bugs
 
@@ -338,6 +349,10 @@ the [manual](../README.md#manual) describes the present.
 - [A restart lost its file locks and exited with 0](2050-restart-lost-locks-silently.md)
 - [SQLite's lock exempted the `fsync` of every process on its node](2204-sqlite-exempted-its-whole-node.md)
 - [An orphan that was forked before the lock overwrote a peer's data](2223-orphans-from-before-the-lock.md)
+- [After a refused `mv`, a database deleted its durable log](2063-a-refused-move-made-a-database-delete-its-log.md)
+- [A job under `flock` published an empty frame after a pause or a crash](2364-refused-write-of-a-former-holder.md)
+- [An NFS 3 client that had lost its lock overwrote a peer's record](2401-nfs-3-write-bypassed-a-lost-lock.md)
+- [`rename` and `wutong rm` removed the regions of a peer's Berkeley DB environment](2440-regions-removed-by-rename-or-batch.md)
 
 ### Controllers, membership and restores
 
@@ -422,6 +437,11 @@ the [manual](../README.md#manual) describes the present.
 - [A returning node ignored footprints](2144-returning-node-ignored-footprints.md)
 - [After a restore of the whole cluster, old file handles opened other files](2220-generation-of-file-handles.md)
 - [A paused guest's old answers, and the old `..` of concurrent moves (both open)](2227-paused-guests-and-concurrent-moves.md)
+- [A stop was approved although the other two controllers had no link](2059-two-controllers-that-cannot-elect-one-another.md)
+- [A node had no footprint after its join](2343-no-footprint-after-a-join.md)
+- [A disk returned after its node's stop was granted](2346-disk-returned-after-a-granted-stop.md)
+- [The callers of a removed node waited forever](2441-authenticated-refusal.md)
+- [An ephemeral join into a new cluster was told to upgrade](2445-join-before-the-first-node.md)
 
 ### Upgrades
 
@@ -432,6 +452,8 @@ the [manual](../README.md#manual) describes the present.
 - [The upgrade from 0.1 could stop halfway](743-upgrade-splits.md)
 - [System disks from before a new key or a takeover do not start](807-system-disks-from-before-new-keys.md)
 - [Releases of a lock name that left a guarded write uncommitted](1541-releases-that-commit-too-little.md)
+- [A crashed node that returned to 0.3.0 issued a directory's alias twice](2060-alias-issued-twice-after-a-return-to-0.3.0.md)
+- [Health was `ok` while an earlier release disabled fixes](2442-health-during-an-upgrade.md)
 
 ### Space and full disks
 
@@ -473,6 +495,8 @@ the [manual](../README.md#manual) describes the present.
 - [A full substitute keeps its tombstones, and its copy of recent writes stops at 98%](1480-recent-writes-leave-space-on-a-substitute.md)
 - [The copy of a moving log did not fit on a full disk](1680-a-moving-log-on-a-full-disk.md)
 - [A deletion beside a full substitute missed its time limit again](2056-deletion-beside-a-full-substitute.md)
+- [Copies filled a substitute, which paced deletions](2380-copies-filled-a-substitute.md)
+- [A changing map delayed each `ENOSPC` by 60 s](2388-map-changes-delayed-enospc.md)
 
 ### Disks, replication and repair
 
@@ -545,6 +569,14 @@ the [manual](../README.md#manual) describes the present.
 - [A restart ended the node if a disk write was slow](2033-restart-beside-slow-disk.md)
 - [A restart beside a hung disk hung the mount](2034-restart-beside-hung-disk.md)
 - [A resync was slow beside a few reads, on disks with a high latency](2240-copy-on-disks-with-latency.md)
+- [A returning disk with a lost index leaf never ended its resync](2064-returning-disk-waited-for-its-own-resync.md)
+- [Noise halved the size of a copy's requests](2344-noise-halved-the-size-of-copies.md)
+- [Two power losses could garble every copy of the superblock](2381-two-power-losses-and-the-superblock.md)
+- [An erased last batch passed for a torn one](2382-distant-commit-marker.md)
+- [A returning disk displaced the last valid copy](2383-returning-disk-verifies-its-copy.md)
+- [A returned disk did not restore a lost index leaf](2384-reconstruction-of-a-lost-leaf.md)
+- [A repair near a disk's quota kept stalling reads](2385-quota-that-stalls-only-some-periods.md)
+- [The list of an interrupted `accept-loss` did not survive a reboot](2387-list-of-an-interrupted-accept-loss.md)
 
 ### Mounts and commands
 
@@ -628,6 +660,15 @@ the [manual](../README.md#manual) describes the present.
 - [The CPU weight ranked the node only among services](2182-cpu-weight-in-the-wrong-slice.md)
 - [A frame went to local disk through a symbolic link](2224-links-in-the-local-directory.md)
 - [`wutong rm --stdin` deleted the file at whose name a list was cut](2225-rm-refuses-an-unterminated-line.md)
+- [`fsck` and `accept-loss` failed beside one broken link](2062-fsck-used-no-relay.md)
+- [A peer's `close` waited 30 s for a node that died during its restart](2363-close-waited-for-a-failed-restart.md)
+- [Eight stalled calls stalled the whole snapshot mount](2386-stalled-calls-of-the-snapshot-mount.md)
+- [`cp` through Samba exited with 0 for a file that a crash had emptied](2400-smb-close-confirmed-a-lost-file.md)
+- [A restart of the gateway's node made an NFS listing empty](2402-restart-emptied-an-nfs-listing.md)
+- [A replaced symbolic link failed an NFS listing](2403-replaced-link-failed-an-nfs-listing.md)
+- [No warning named an overdue snapshot](2443-overdue-snapshot.md)
+- [Wrong states on the web page](2444-wrong-states-on-the-web-page.md)
+- [The handle of a watched directory gave `ESTALE`](2446-handle-of-a-watched-directory.md)
 
 ### Mapped files and the page cache
 
@@ -664,6 +705,7 @@ the [manual](../README.md#manual) describes the present.
 - [A refresh of a peer's kernel gave up too easily](1952-refreshes-have-no-timeout.md)
 - [`sendfile` ended at the old size while the reader's node restarted](2221-close-waits-for-a-restarting-reader.md)
 - [An extending `truncate` waited for 1 s](2222-extending-truncation-waited-for-itself.md)
+- [A job that evicted a small file blocked the event loop](2421-evicting-thread-inherits-priority.md)
 
 ### Directories and names
 
@@ -713,6 +755,11 @@ the [manual](../README.md#manual) describes the present.
 - [A rename that waits for peers left its old entries valid](1950-a-waiting-rename-ends-its-old-entries.md)
 - [A directory's file handle opened another directory after a crash](1973-alias-id-named-another-directory.md)
 - [Two exchanges of a file and a directory never ended](2057-exchange-of-file-and-directory-never-ended.md)
+- [After one short pause, renames onto one name stayed at 4 a second](2061-one-timeout-fed-all-others.md)
+- [The release of a directory waited for an unavailable stripe](2301-release-waited-for-an-unavailable-stripe.md)
+- [A fenced node kept its read locks until its replay](2321-a-fenced-node-kept-its-read-locks.md)
+- [A `rename` gave `ESTALE` after a crash](2404-second-estale-after-a-crash.md)
+- [A caller without a CPU stalled the other users of its directory](2420-starved-caller-stalled-its-directory.md)
 
 ### Writes, the log and syncing
 
@@ -804,6 +851,12 @@ the [manual](../README.md#manual) describes the present.
 - [A peer could publish a partial file by renaming its directory](2201-peer-renamed-directory-of-partial-file.md)
 - [Peers did not know what a crash had dropped from mappings, and took unused marks for losses](2202-exit-report-names-lost-files.md)
 - [A failed descriptor marked the complete file of a rerun](2203-failed-descriptor-marked-a-rerun.md)
+- [An attachment in an unavailable group stopped every commit of its node](2320-an-attachment-held-the-log.md)
+- [A job that outlived a crash published its partial file with `cp`](2360-copy-of-a-new-file-with-lost-writes.md)
+- [A directory's `rename` published a partial file through an older hard link](2361-directory-above-an-older-link.md)
+- [A crash's report did not pass a broken link](2362-exit-report-takes-a-relay.md)
+- [NFS clients missed a loss, and could not remove a refused file](2365-lost-writes-through-nfs.md)
+- [Three losses that stay unreported](2366-losses-that-stay-unreported.md)
 
 ### Other
 
