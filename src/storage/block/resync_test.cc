@@ -180,6 +180,8 @@ TEST(ResyncTest, OldReplicaAndSubstituteMergeAfterLossOfOnlyCompleteReplica) {
   cluster.KillAndFence(0);
   cluster.DiscardBlocks(9);
   cluster.WriteText(10, "degraded");
+  // Until then, the two failures count as one, after which nothing proves the old disk current.
+  cluster.WaitForCopyOfRecentWrites();
   cluster.KillAndFence(cluster.GetSecondIndex());
   cluster.Start(0);
   EXPECT_EQ(cluster.ReadText(10), "degraded");
