@@ -12,4 +12,7 @@
 
 **Cost.** The first refused write of a descriptor waits for the file's lock and one record. After a pause, a locked file that no peer has changed can now need a release, as after a crash. So can a holder's log: RocksDB does not open until its `LOG`, which it renames, is released or removed.
 
+**Found in that fix.** Any successful write made the handle forget its fence, also that of a wrapper which shares the descriptor and is no former holder. The handle now keeps that version until the next fence.
+`test_refused_write_is_a_loss_after_write_of_wrapper` shows it.
+
 **Not covered.** A refused `ftruncate` or `fallocate` without a write, and a descriptor that was opened after the fence.

@@ -150,6 +150,25 @@ def test_refused_write_of_former_holder_is_a_loss(cluster, fault):
     (peer / "taken").rename(peer / "frame")
 
 
+@pytest.mark.parametrize("redirection", ["", pytest.param(">> partial", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the descriptor is from after the fence"))])
+def test_refused_write_is_a_loss_after_write_of_wrapper(cluster, redirection):
+    mount = cluster.mounts[2]
+    script = f"echo header; echo >&2; read line; echo pixels {redirection}"
+    with open(mount / "partial", "wb", buffering=0) as output, subprocess.Popen(
+            ["flock", "lock", "sh", "-c", script], cwd=mount, stdin=subprocess.PIPE,
+            stdout=output, stderr=subprocess.PIPE) as job:
+        job.stderr.readline()
+        os.fsync(output.fileno())
+        with cluster.keep_nodes_paused(2):
+            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+        output.write(b"progress")
+        job.communicate(b"\n", timeout=60)
+    if job.returncode == 0:
+        pytest.fail("the former holder's write was not refused")
+    assert get_errno(os.rename, mount / "partial", mount / "frame") == errno.EIO
+
+
 def test_nfs_server_gets_own_report_and_is_refused_only_briefly(cluster):
     """Ganesha opens a file read-only for each GETATTR and COMMIT."""
     peer, _, mount = cluster.mounts

@@ -195,8 +195,10 @@ struct Handle {
   std::unique_ptr<ListingCursor> cursor;
   bool has_lost_lock = false;      // It held a file lock when the node was fenced.
   bool has_refused_write = false;  // It has lost a write since `failure_version`.
-  // Of the crash that has failed it, or else of the first fence since its last write, once the node
-  // has joined.
+  // A write has succeeded since `failure_version`, though perhaps only another process's.
+  bool has_outlasted_fence = false;
+  // Of the crash that has failed it, or else of the first fence since its last write, or else of
+  // the latest one before that write. It is set once the node has joined.
   Version failure_version = 0;
   Readahead readahead;
 };
