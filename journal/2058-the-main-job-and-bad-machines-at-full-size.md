@@ -92,3 +92,38 @@ All 4,289,682 acknowledged files were read back on other machines, and `fsck` wa
 ## Second run
 
 **Question.** [Masters now return one at a time](2345-masters-return-in-turn.md), but the simulation never showed those stalls. Are they gone? And do the new backoff, admission and witnesses keep the speed and the masking of broken links?
+
+Commit 69723d54 ran on 410 other machines of the same kind, without 0.3.0 beside it. That cost 188 core-hours.
+
+| Seconds until 90% had finished; three alternating runs | The limit | 69723d54 | Median against the limit: half; 90% |
+| --- | --- | --- | --- |
+| Main job | 2.36, 2.48, 2.36 | 5.46, 5.51, 5.62 | 3.2; **2.3** |
+| On busy cores | 2.72, 2.71, 2.72 | 6.01, 6.25, 6.42 | 2.4; **2.3** |
+| Burst | 1.19, 1.12, 1.12 | 3.79, 3.98, 3.98 | 4.5; **3.6** |
+
+A publish made 11.3 to 11.5 calls, against 11.0 before the witnesses. No run had the first cluster's slow creates, so part of that spread was its machines, or the second cluster of nodes on them.
+
+With the same broken links for 80 s, the other machines kept their full rate, their longest publish took 2.8 s, and no node was fenced.
+
+| From second | Event at peak load | Files/s | Longest publish, s | First run |
+| --- | --- | --- | --- | --- |
+| 22 | A writer pauses for 23 s. | 14,900 | 3.4 | 3.5 |
+| 58 | A node crashes, and starts again. | 14,800 | 1.5 | 6.2 |
+| 75 | A node returns with an old disk. | 14,900 | Under 1.5 | 1.7 |
+| 92 | A writer has 200 ms of delay. | 11,500 | 2.8 | 2.3 |
+| 120 | A disk does 40 operations a second, and two starved machines are demoted. | 9,600 | **6.0** | 1.7 |
+| 145 | A snapshot, which takes 3.4 s | 13,000 | 3.3 | 1.9 |
+| 160 | The active controller crashes, and the next one pauses at 178. A starved machine is fenced at 169, and another promoted at 175. | 9,100 | **10.0**; 17.6 on the fenced one | 6.9 |
+| 202 | A rack of 38 is cut off, and then loses power. All writers wait for 4 s. A machine is promoted at 216. | 8,400 | **12.1** | |
+| 244 | The rack returns. | 11,100 | **6.8** | 10.3 |
+| 300 | `wutong node restart` on 107 nodes, one every 0.8 s. None was refused, and three leases expired. | 4,000 | **20.8** | 10.7 |
+
+All 4,772,054 acknowledged files of both loads were read back on other machines, those of the rack too, and `fsck` was clean.
+
+**A returning node no longer stalls the farm, but the bound still does not hold, and the rolling restart was twice as bad.** One run each cannot tell whether the pacing caused that.
+
+**The best lead.** The stalls at 175 and 216 s each lasted 9 s, stopped nearly every publish within a second, and began with the promotion of one of the same two machines. Each time the *other* of the two was saturated, and was demoted for its CPU,
+while the promoted one and the rest of the farm were mostly idle. They are probably the two replicas of one busy group, such as that of the 32 directories' inodes, which one node had created.
+So the move of a single master seems to cost its previous node 9 s of CPU time, which no pacing helps, and the demotion that follows moves it back. What that node computes is not known; a profile of it is the next step.
+
+**Wrong guess.** After the first run we blamed the number of masters that moved at once.
