@@ -155,17 +155,17 @@ def test_refused_write_of_former_holder_is_a_loss(cluster, fault):
 def test_refused_write_is_a_loss_after_write_of_wrapper(cluster, redirection):
     mount = cluster.mounts[2]
     script = f"echo header; echo >&2; read line; echo pixels {redirection}"
-    with open(mount / "partial", "wb", buffering=0) as output, subprocess.Popen(
-            ["flock", "lock", "sh", "-c", script], cwd=mount, stdin=subprocess.PIPE,
-            stdout=output, stderr=subprocess.PIPE) as job:
-        job.stderr.readline()
-        os.fsync(output.fileno())
+    with RemoteInterpreter(mount / "partial", "wb") as wrapper:
+        wrapper.evaluate_expression(
+            f"bool(job := __import__('subprocess').Popen(['flock', 'lock', 'sh', '-c', {script!r}],"
+            f" cwd='{mount}', stdin=-1, stdout=file, stderr=-1))")
+        wrapper.evaluate_expression("job.stderr.readline() and os.fsync(file)")
         with cluster.keep_nodes_paused(2):
             wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
-        output.write(b"progress")
-        job.communicate(b"\n", timeout=60)
-    if job.returncode == 0:
-        pytest.fail("the former holder's write was not refused")
+        results = [wrapper.evaluate_expression(expression) for expression in (
+            "file.write(b'progress')", "job.communicate(b'go') and job.returncode != 0")]
+    if results != ["8", "True"]:
+        pytest.fail(f"expected a refusal of only the former holder's write, got {results}")
     assert get_errno(os.rename, mount / "partial", mount / "frame") == errno.EIO
 
 
