@@ -296,6 +296,7 @@ the [manual](../README.md#manual) describes the present.
 - [The campaign reaches a large farm's modes](2340-large-farm-campaign.md)
 - [The gateways are tested with Linux's own clients](2405-tests-with-linux-clients.md)
 - [An independent check of the tests that were loosened before 0.3.0](2447-review-of-loosened-tests.md)
+- [A test of a merge raced with the substitute's copy](2065-a-merge-test-raced-with-the-substitutes-copy.md)
 
 ## Single bugs
 
@@ -661,6 +662,7 @@ the [manual](../README.md#manual) describes the present.
 - [A frame went to local disk through a symbolic link](2224-links-in-the-local-directory.md)
 - [`wutong rm --stdin` deleted the file at whose name a list was cut](2225-rm-refuses-an-unterminated-line.md)
 - [`fsck` and `accept-loss` failed beside one broken link](2062-fsck-used-no-relay.md)
+- [A killed node never exited, and its watchdog did not notice](2066-a-killed-node-never-exited.md)
 - [A peer's `close` waited 30 s for a node that died during its restart](2363-close-waited-for-a-failed-restart.md)
 - [Eight stalled calls stalled the whole snapshot mount](2386-stalled-calls-of-the-snapshot-mount.md)
 - [`cp` through Samba exited with 0 for a file that a crash had emptied](2400-smb-close-confirmed-a-lost-file.md)

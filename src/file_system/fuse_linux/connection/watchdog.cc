@@ -20,6 +20,7 @@
 #include "fuse_linux/connection/mount_keeper.h"
 #include "fuse_linux/connection/page_dropper.h"
 #include "fuse_linux/connection/timeout_guard.h"
+#include "fuse_linux/procfs/proc_parsers.h"
 #include "fuse_linux/procfs/proc_reader.h"
 #include "host/child_process.h"
 
@@ -182,6 +183,16 @@ struct NodeExitHandler {
   std::optional<bool> is_invalidated;
 };
 
+// The kernel sends the signal only after that thread has released the node's memory. If it is the
+// last user, that waits for the write-back of a mapped file, which only this process can end.
+void WaitForExitOfMainThread(pid_t node_pid, const sigset_t& signals) {
+  constexpr timespec kPollInterval{.tv_sec = 1};
+  while (sigtimedwait(&signals, nullptr, &kPollInterval) < 0) {
+    const auto stat = ParseThreadStat(ReadThreadFile(ThreadId(node_pid), "stat"));
+    if (stat && stat->is_exiting) return;
+  }
+}
+
 Result<> StartNodeExitHandler(std::shared_ptr<NodeExitHandler> handler) {
   if (!handler->node_pidfd) return MakeError(ErrorCode::kIo, "pidfd_open failed");
   sigset_t signals;
@@ -190,8 +201,7 @@ Result<> StartNodeExitHandler(std::shared_ptr<NodeExitHandler> handler) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, kNodeExitSignal);
   std::thread([signals, handler = std::move(handler)] {
-    int signal_number = 0;
-    sigwait(&signals, &signal_number);
+    WaitForExitOfMainThread(handler->node_pid, signals);
     handler->HandleNodeExit();
   }).detach();
   return {};
