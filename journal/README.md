@@ -663,6 +663,7 @@ the [manual](../README.md#manual) describes the present.
 - [`wutong rm --stdin` deleted the file at whose name a list was cut](2225-rm-refuses-an-unterminated-line.md)
 - [`fsck` and `accept-loss` failed beside one broken link](2062-fsck-used-no-relay.md)
 - [A killed node never exited, and its watchdog did not notice](2066-a-killed-node-never-exited.md)
+- [All nodes spilled their new files to one group](2067-all-nodes-spilled-to-one-group.md)
 - [A peer's `close` waited 30 s for a node that died during its restart](2363-close-waited-for-a-failed-restart.md)
 - [Eight stalled calls stalled the whole snapshot mount](2386-stalled-calls-of-the-snapshot-mount.md)
 - [`cp` through Samba exited with 0 for a file that a crash had emptied](2400-smb-close-confirmed-a-lost-file.md)

@@ -103,5 +103,48 @@ TEST(DataPlacementTest, SmallFilesSpreadEvenlyAndNeedNoSecondFlush) {
   farm.ExpectClean();
 }
 
+constexpr size_t kLargeNodeCount = 32;
+
+// Each node creates a file while it knows `get_utilization` as that of each disk. Returns the
+// groups of their inodes, by node index.
+std::vector<GroupId> CreateFileOnEachNode(
+    FaultTestFarm& farm, const std::function<double(cluster::DiskId)>& get_utilization) {
+  std::vector<GroupId> groups;
+  for (size_t index = 0; index < kLargeNodeCount; ++index) {
+    for (const auto& [disk, record] : farm.GetLatestMap().disks) {
+      farm.GetMembership(index).RecordDiskUtilization(
+          disk, static_cast<uint8_t>(get_utilization(disk) * cluster::kMaxEncodedUtilization));
+    }
+    const std::string path = fmt::format("/{}", index);
+    farm.Call(index, &PathClient::WriteFile, path, "frame");
+    groups.push_back(GetGroupId(farm.Call(index, &PathClient::GetAttributes, path).inode));
+  }
+  return groups;
+}
+
+TEST(DataPlacementTest, TwoEmptierDisksDoNotGetFilesOfAllNodes) {
+  ExpectRuleIsNeeded("spill_is_spread", [] {
+    FaultTestFarm farm({.node_count = kLargeNodeCount});
+    const cluster::GroupRecord emptier = farm.GetLatestMap().groups.back();
+    const std::vector<GroupId> groups = CreateFileOnEachNode(farm, [&](cluster::DiskId disk) {
+      return emptier.FindReplica(disk) != nullptr ? 0.1 : 0.5;
+    });
+    return std::set(groups.begin(), groups.end()).size() == kLargeNodeCount;
+  });
+}
+
+TEST(DataPlacementTest, NodeOfLargeClusterAvoidsItsFullerDisk) {
+  FaultTestFarm farm({.node_count = kLargeNodeCount});
+  const cluster::ClusterMap map = farm.GetLatestMap();
+  const NodeId fuller_node = farm.GetMembership(kWriter).GetNodeId();
+  const auto get_utilization = [&](cluster::DiskId disk) {
+    return map.disks.at(disk).node == fuller_node ? 0.5 : 0.1;
+  };
+  for (const GroupId group : CreateFileOnEachNode(farm, get_utilization)) {
+    EXPECT_EQ(std::ranges::count(map.groups[group].write_set, fuller_node, &cluster::Replica::node),
+              0);
+  }
+}
+
 }  // namespace
 }  // namespace wutong::sim

@@ -9,8 +9,11 @@
 namespace wutong::fs {
 namespace {
 
-// A group counts as fuller than the cluster beyond this margin over the emptiest disk.
+// A group counts as fuller than the cluster beyond this margin over the reference utilization.
 constexpr double kUtilizationMargin = 0.25;
+// In a smaller cluster, the emptiest disks can take the writes of all nodes.
+constexpr size_t kMinQuartileDiskCount = 24;
+constexpr size_t kMaxSampledGroupCount = 256;
 constexpr size_t kMaxRemoteGroupCount = 16;
 constexpr Duration kRefreshInterval = 250ms;
 constexpr Duration kFullBackoff = 2s;
@@ -59,8 +62,26 @@ GroupSelector::Rank GroupSelector::GetRank(GroupId group) const {
       std::ranges::any_of(map.groups[group].write_set, &cluster::Replica::NeedsResync);
   return {{GetFillLevel(utilization), map.groups[group].has_slow_replica,
            is_incomplete || stalled_groups_.contains(group), strands_space},
-          utilization > lowest_utilization_ + kUtilizationMargin,
+          utilization > reference_utilization_ + kUtilizationMargin,
           !IsLocal(group)};
+}
+
+// With this reference, a quarter of the groups accept the nodes that spill. With the emptiest disk,
+// all nodes would spill to the one group that two nearly empty disks share.
+std::optional<double> GroupSelector::ComputeLowerQuartile() const {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  const size_t sample_count = std::min(map.groups.size(), kMaxSampledGroupCount);
+  std::vector<double> utilizations;
+  for (size_t i = 0; i < sample_count; ++i) {
+    const GroupId group = i * map.groups.size() / sample_count;
+    if (map.IsHealthy(group) && !map.groups[group].has_slow_replica) {
+      utilizations.push_back(GetUtilization(group));
+    }
+  }
+  if (utilizations.empty()) return std::nullopt;
+  const auto quartile = utilizations.begin() + (std::ssize(utilizations) / 4);
+  std::ranges::nth_element(utilizations, quartile);
+  return *quartile;
 }
 
 void GroupSelector::SummarizeDisks() {
@@ -75,17 +96,21 @@ void GroupSelector::SummarizeDisks() {
   };
   std::map<std::string_view, DomainSpace> domains;
   double free_bytes = 0;
-  lowest_utilization_ = 1;
+  reference_utilization_ = 1;
   for (const auto& [id, disk] : map.disks) {
     const cluster::NodeRecord& node = map.nodes.at(disk.node);
     if (disk.state != cluster::DiskState::kOnline || disk.is_draining || node.is_draining) continue;
     const double utilization = membership_.GetDiskUtilization(id);
-    lowest_utilization_ = std::min(lowest_utilization_, utilization);
+    reference_utilization_ = std::min(reference_utilization_, utilization);
     const double byte_count = std::max(0.0, limits_.full - utilization) * disk.capacity_bytes;
     free_bytes += byte_count;
     DomainSpace& domain = domains[node.failure_domain];
     domain.capacity_bytes += disk.capacity_bytes;
     domain.free_bytes += byte_count;
+  }
+
+  if (map.disks.size() >= kMinQuartileDiskCount && IsRuleEnabled("spill_is_spread")) {
+    reference_utilization_ = ComputeLowerQuartile().value_or(reference_utilization_);
   }
 
   std::vector<int64_t> domain_bytes;

@@ -77,6 +77,7 @@ class GroupSelector {
 
   void Refresh();
   void SummarizeDisks();
+  std::optional<double> ComputeLowerQuartile() const;
   void RankGroups();
   bool IsAvailable(GroupId group) const;
   double GetUtilization(GroupId group) const;
@@ -86,7 +87,7 @@ class GroupSelector {
   cluster::Membership& membership_;
   FillLimits limits_;
   uint64_t online_capacity_bytes_ = 0;
-  double lowest_utilization_ = 0;
+  double reference_utilization_ = 0;  // Of the emptiest disk, or the groups' lower quartile.
   // A failure domain with so much of the free space that it can be filled only if it gets a replica
   // of every block.
   std::optional<std::string> dominant_domain_;
