@@ -127,3 +127,8 @@ while the promoted one and the rest of the farm were mostly idle. They are proba
 So the move of a single master seems to cost its previous node 9 s of CPU time, which no pacing helps, and the demotion that follows moves it back. What that node computes is not known; a profile of it is the next step.
 
 **Wrong guess.** After the first run we blamed the number of masters that moved at once.
+
+## Third run
+
+**Questions.** Are the stalls at peak load gone, now that [nodes no longer spill to one group](2067-all-nodes-spilled-to-one-group.md)? Only hundreds of saturated machines have shown them.
+And does the burst keep its speed when [names are prefetched only on a slow network](2055-one-machine-after-the-speed-changes.md)? The run repeats the second one, without the broken links.
