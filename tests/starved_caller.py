@@ -51,6 +51,7 @@ class StarvedCaller:
 
     def __init__(self, setup=""):
         self.output = b""  # The standard output of the call, once the block is left.
+        self._is_killed = False
         self._lock_file = open(__file__)  # Parallel tests would starve each other's callers.
         fcntl.flock(self._lock_file, fcntl.LOCK_EX)
         core = find_quiet_core()
@@ -64,23 +65,38 @@ class StarvedCaller:
         with self._lock_file:
             self._hog.communicate(timeout=60)
             self.output = self._caller.communicate(timeout=60)[0]
-        assert exception_type or self._caller.returncode == 0
+        assert exception_type or self._is_killed or self._caller.returncode == 0
 
     def is_runnable(self):
         """Whether the caller has been answered, and has not finished."""
         return "\nState:\tR" in Path(f"/proc/{self._caller.pid}/status").read_text()
 
-    def start_call(self, statement, cluster, paused_nodes, seconds):
-        """Starves the caller for `seconds` from the first request that `paused_nodes` stall."""
+    def start_call(self, statement, cluster, paused_nodes, seconds, kernel_functions=()):
+        """Starves the caller for `seconds` from the first request that `paused_nodes` stall.
+
+        If that request comes from none of `kernel_functions`, kills the caller and returns False.
+        """
         with cluster.keep_nodes_paused(*paused_nodes):
             self._caller.stdin.write(f"{statement}\n".encode())
             time.sleep(0.05)  # For the earlier requests of the same call.
             wait_until(lambda: is_waiting_for_reply(self._caller.pid))
+            stack = Path(f"/proc/{self._caller.pid}/stack").read_text()
+            if kernel_functions and not any(name in stack for name in kernel_functions):
+                self._is_killed = True
+                self._caller.kill()
+                self._hog.kill()
+                return False
             self._hog.stdin.write(f"{seconds}\n".encode())
             self._hog.stdout.readline()
+        return True
 
-    def end_starvation(self):
+    def wait_for_reply(self):
+        wait_until(lambda: self._hog.poll() is not None or self.is_runnable(), interval=0.001)
+
+    def end_starvation(self, is_early=True):
         """Returns when the caller has exited, or waits for another reply."""
-        self._hog.kill()
+        if is_early:
+            self._hog.kill()
+        self._hog.wait(60)
         wait_until(lambda: self._caller.poll() is not None
                    or is_waiting_for_reply(self._caller.pid))

@@ -16,18 +16,25 @@ from starved_caller import StarvedCaller
 
 pytestmark = requires_root
 
+LOOKUP_FUNCTIONS = ("fuse_lookup", "fuse_dentry_revalidate")
+MAX_SETUP_COUNT = 20
+
 
 @contextlib.contextmanager
 def starve_lookup(cluster, index, path, seconds, call="os.access({!r}, os.F_OK)"):
     """Node `index` answers a lookup of `path` whose caller then gets no CPU for `seconds`."""
-    with StarvedCaller() as caller:
-        # Caches the path to the parent, and uses up the lookups that get no timeout.
-        for _ in range(5):
-            path.with_name("other").exists()
-        # If the parent's attributes expired now, the pause would stall a GETATTR instead.
-        subprocess.check_output(["stat", "--cached=never", path.parent])
-        caller.start_call(call.format(str(path)), cluster, [index], seconds)
-        yield
+    for _ in range(MAX_SETUP_COUNT):
+        with StarvedCaller() as caller:
+            # Caches the path to the parent, and uses up the lookups that get no timeout.
+            for _ in range(5):
+                path.with_name("other").exists()
+            # If the parent's attributes expire before the call, the pause stalls a GETATTR instead.
+            subprocess.check_output(["stat", "--cached=never", path.parent])
+            if caller.start_call(call.format(str(path)), cluster, [index], seconds,
+                                 LOOKUP_FUNCTIONS):
+                yield caller
+                return
+    pytest.fail(f"none of {MAX_SETUP_COUNT} callers has stalled in {LOOKUP_FUNCTIONS}")
 
 
 def describe_path(path):
@@ -74,15 +81,18 @@ def test_late_caller_caches_nothing_past_lease(namespace_cluster, change, call):
     writer, reader = (cluster.mounts[index] / "frame" for index in (0, 4))
     create_path(writer)
     time.sleep(FULL_TIMEOUT_AGE)
-    with starve_lookup(cluster, 4, reader, 6, call):
+    with starve_lookup(cluster, 4, reader, 6, call) as caller:
+        caller.wait_for_reply()  # The node may need a peer for it.
         cluster.partition_nodes([4], range(4))
         remove_path(writer)
-    with subprocess.Popen(["test", "-e", reader]) as check:
-        try:
-            wait_until(lambda: check.poll() is not None or is_waiting_for_reply(check.pid))
-        finally:
-            cluster.heal_network()
-        assert check.wait(120) == 1
+        # If the node invalidates the new inode before the call ends, a GETATTR follows and stalls.
+        caller.end_starvation(is_early=False)
+        with subprocess.Popen(["test", "-e", reader]) as check:
+            try:
+                wait_until(lambda: check.poll() is not None or is_waiting_for_reply(check.pid))
+            finally:
+                cluster.heal_network()
+            assert check.wait(120) == 1
 
 
 def test_late_caller_caches_nothing_past_lease_of_paused_node(cluster):
