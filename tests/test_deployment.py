@@ -10,11 +10,9 @@ import subprocess
 import pytest
 
 import local_cluster
-from local_cluster import (WUTONG, is_process_running, publish_files, run_wutong, verify_files,
-                           wait_until)
+from local_cluster import (LAST_RELEASE, WUTONG, is_process_running, publish_files, run_wutong,
+                           verify_files, wait_until)
 from posix_support import requires_release
-
-RELEASE_0_2_1 = WUTONG.parent / "wutong-0.2.1"
 
 
 class Machine:
@@ -165,8 +163,8 @@ def test_paused_node_resumes_after_its_deletion(machines, is_ephemeral):
     assert "wutong node rekey" in (d.directory / "run/log").read_text()
 
 
-@requires_release(RELEASE_0_2_1)
-def test_controller_restored_with_its_earlier_release_drops_no_quota(machines, monkeypatch):
+@requires_release(LAST_RELEASE)
+def test_controller_restored_with_its_earlier_release_gets_no_later_map(machines, monkeypatch):
     a, b, c = machines[:3]
     backup_directory = a.directory.with_name("backup")
 
@@ -184,14 +182,14 @@ def test_controller_restored_with_its_earlier_release_drops_no_quota(machines, m
         return any("upgrade the controllers" in log or "restoring a node's map" in log
                    for log in [(machine.directory / "run/log").read_text() for machine in (a, b)])
 
-    monkeypatch.setattr(local_cluster, "WUTONG", RELEASE_0_2_1)
+    monkeypatch.setattr(local_cluster, "WUTONG", LAST_RELEASE)
     a.configure_node("init", "--set", "has_disk=false", "--set", "initial_storage_node_count=2")
-    start_nodes(RELEASE_0_2_1, a)
+    start_nodes(LAST_RELEASE, a)
     for machine in (b, c):
         machine.join_cluster(a, "--set", "is_controller=false", "--set", "stop_timeout_seconds=2")
     a.wait_for_nodes(dict.fromkeys("abc", "up"))
     for machine in (c, b, a):
-        machine.run_command("node", "stop")
+        machine.run_command("node", "stop", "--force")
     copy_system_disk(a.directory, backup_directory)
 
     start_nodes(WUTONG, a, b, c)
@@ -200,9 +198,10 @@ def test_controller_restored_with_its_earlier_release_drops_no_quota(machines, m
     for machine in (c, b, a):
         machine.run_command("node", "stop", "--force")
     copy_system_disk(backup_directory, a.directory)
-    start_nodes(RELEASE_0_2_1, a)
+    start_nodes(LAST_RELEASE, a)
     start_nodes(WUTONG, b, c)
     wait_until(has_old_controller_met_a_later_map)
+    assert "restoring a node's map" not in (a.directory / "run/log").read_text()
     a.kill_node()
 
     start_nodes(WUTONG, a)

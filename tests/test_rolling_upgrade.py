@@ -6,17 +6,31 @@ import pytest
 
 import local_cluster
 from campaign.recorded_load import RecordedLoad
-from local_cluster import (LAST_RELEASE, NEXT_RELEASE, WUTONG, publish_files, run_wutong,
-                           verify_files, wait_until)
+from local_cluster import (LAST_RELEASE, NEXT_RELEASE, WUTONG, publish_files, verify_files,
+                           wait_until)
 from posix_support import requires_release
 
 RELEASE_0_2_1 = WUTONG.parent / "wutong-0.2.1"
 FEATURE_LEVEL = 4
+UPGRADE_STEP = "first upgrade every node to release 0.3.0, or stop all nodes"
+
+
+def launch_node(cluster, index, program):
+    subprocess.run([program, "node", "start", "--config", cluster.get_config_path(index)],
+                   timeout=180)
+
+
+def start_node(cluster, index, program):
+    subprocess.run([program, "local", "start", cluster.directory, str(index)], check=True,
+                   timeout=180)
+
+
+def check_refusal(cluster, index, message):
+    wait_until(lambda: not cluster.is_node_running(index))
+    assert message in cluster.read_log(index)
 
 
 @pytest.mark.parametrize("old_program, new_program, initial_level, new_level", [
-    pytest.param(RELEASE_0_2_1, WUTONG, 2, FEATURE_LEVEL, id="from_0_2_1",
-                 marks=requires_release(RELEASE_0_2_1)),
     pytest.param(LAST_RELEASE, WUTONG, FEATURE_LEVEL - 1, FEATURE_LEVEL, id="from_last_release",
                  marks=requires_release(LAST_RELEASE)),
     pytest.param(WUTONG, NEXT_RELEASE, FEATURE_LEVEL, FEATURE_LEVEL + 1, id="to_next_release")])
@@ -34,8 +48,7 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch
                 cluster.kill_nodes(index)
             else:
                 cluster.stop_node(index)
-            subprocess.run([program, "local", "start", cluster.directory, str(index)], check=True,
-                           timeout=180)
+            start_node(cluster, index, program)
         for mount in cluster.mounts:
             files.update(publish_files(mount, f"frame-{len(files)}", (0, 5000, 300_000)))
         for mount in cluster.mounts:
@@ -55,31 +68,21 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch
     assert cluster.get_status()["feature_level"] == new_level
     assert "UPGRADE_INCOMPLETE" not in str(cluster.get_status()["warnings"])
 
-    def check_refusal(message):
-        run_wutong("local", "start", cluster.directory, 3, check=False)
-        wait_until(lambda: not cluster.is_node_running(3))
-        assert message in cluster.read_log(3)
-
     cluster.stop_node(3)
-    if old_program == RELEASE_0_2_1:
-        # It opens its disk before it joins.
-        check_refusal("the disk has format version 4")
-        config_path = cluster.get_config_path(3)
-        config_path.write_text("has_disk = false\n" + config_path.read_text())
-    check_refusal(f"the cluster has feature level {new_level}")
+    launch_node(cluster, 3, old_program)
+    check_refusal(cluster, 3, f"the cluster has feature level {new_level}")
 
 
-@requires_release(RELEASE_0_2_1)
+@requires_release(LAST_RELEASE)
 def test_absent_workstation_does_not_keep_feature_level(create_cluster, monkeypatch):
-    monkeypatch.setattr(local_cluster, "WUTONG", RELEASE_0_2_1)
+    monkeypatch.setattr(local_cluster, "WUTONG", LAST_RELEASE)
     cluster = create_cluster(4, settings={"3:has_disk": False, "backfill_delay_seconds": 5})
-    assert cluster.get_status()["feature_level"] == 2
+    assert cluster.get_status()["feature_level"] == FEATURE_LEVEL - 1
     files = publish_files(cluster.mounts[3], "frame", (0, 5000, 300_000))
     cluster.stop_node(3)
     for index in range(3):
         cluster.stop_node(index)
-        subprocess.run([WUTONG, "local", "start", cluster.directory, str(index)], check=True,
-                       timeout=180)
+        start_node(cluster, index, WUTONG)
     wait_until(lambda: cluster.get_status()["feature_level"] == FEATURE_LEVEL)
     monkeypatch.setattr(local_cluster, "WUTONG", WUTONG)
     cluster.start_node(3)
@@ -87,21 +90,49 @@ def test_absent_workstation_does_not_keep_feature_level(create_cluster, monkeypa
 
 
 @requires_release(RELEASE_0_2_1)
-def test_new_commands_fail_until_every_node_is_upgraded(create_cluster, monkeypatch):
+def test_node_is_refused_at_feature_level_2_and_can_return(create_cluster, monkeypatch):
     monkeypatch.setattr(local_cluster, "WUTONG", RELEASE_0_2_1)
     cluster = create_cluster(3, disk_size="256M")
-    monkeypatch.setattr(local_cluster, "WUTONG", WUTONG)
     farm = cluster.mounts[0]
+    for arguments in [("snapshot", "create", farm, "first"), ("snapshot", "df", farm),
+                      ("quota", "set", farm, "--size=1G"), ("du", farm),
+                      ("snapshot", "mkdir-excluded", farm / "cache")]:
+        result = subprocess.run([WUTONG, *arguments], capture_output=True, text=True, timeout=60)
+        assert result.returncode == 1 and "the node runs an earlier release" in result.stderr
+    assert list(farm.iterdir()) == []
+    files = publish_files(farm, "frame", (0, 5000, 300_000))
 
-    def check_refusals(cause):
-        for arguments in [("snapshot", "create", farm, "first"), ("snapshot", "df", farm),
-                          ("quota", "set", farm, "--size=1G"), ("du", farm),
-                          ("snapshot", "mkdir-excluded", farm / "cache")]:
-            result = run_wutong(*arguments, check=False, timeout=60)
-            assert result.returncode == 1 and cause in result.stderr, result.stderr
-        assert list(farm.iterdir()) == []
+    cluster.stop_node(2)
+    launch_node(cluster, 2, WUTONG)
+    check_refusal(cluster, 2, UPGRADE_STEP)
+    start_node(cluster, 2, RELEASE_0_2_1)
+    verify_files(cluster.mounts[2], files)
 
-    check_refusals("the node runs an earlier release")
-    cluster.stop_node(0)
-    cluster.start_node(0)
-    check_refusals("upgrade every node")
+    # A node of 0.3.0 keeps running if its successor lacks the level.
+    cluster.stop_node(2)
+    start_node(cluster, 2, LAST_RELEASE)
+    result = subprocess.run([WUTONG, "local", "restart", cluster.directory, "2"],
+                            capture_output=True, text=True, timeout=180)
+    assert result.returncode == 1 and UPGRADE_STEP in result.stderr, result.stderr
+    verify_files(cluster.mounts[2], files)
+    assert cluster.get_status()["feature_level"] == 2
+
+
+@requires_release(RELEASE_0_2_1)
+def test_upgraded_controllers_fence_and_refuse_node_of_0_2_1(create_cluster, monkeypatch):
+    monkeypatch.setattr(local_cluster, "WUTONG", RELEASE_0_2_1)
+    cluster = create_cluster(4, disk_size="256M", settings={"3:has_disk": False})
+    files = publish_files(cluster.mounts[3], "frame", (0, 5000, 300_000))
+    cluster.kill_nodes(0, 1, 2)
+    monkeypatch.setattr(local_cluster, "WUTONG", WUTONG)
+    cluster.launch_nodes(0, 1, 2)
+    check_refusal(cluster, 3, "install the release that the")
+    wait_until(lambda: cluster.is_node_ready(0))
+    assert cluster.get_status()["feature_level"] == 3
+    assert "UPGRADE_INCOMPLETE" in str(cluster.get_status()["warnings"])
+
+    cluster.start()
+    assert cluster.get_status()["feature_level"] == FEATURE_LEVEL
+    for mount in cluster.mounts:
+        verify_files(mount, files)
+    cluster.check_file_system()

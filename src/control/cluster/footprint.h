@@ -13,7 +13,6 @@
 
 namespace wutong::cluster {
 
-inline constexpr uint32_t kFootprintFeatureLevel = 3;
 inline constexpr uint32_t kFootprintWitnessFeatureLevel = 4;
 
 struct Footprint {

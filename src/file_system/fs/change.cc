@@ -77,15 +77,13 @@ void Change::PutBucket(CachedInode& directory, BlockNumber number, const Bucket&
   transaction_.shared_blocks.push_back(number);
   transaction_.shared_blocks.push_back(directory.inode.time_range +
                                        session_.membership.GetNodeId());
-  directory.time.has_logged_change =
-      session_.membership.GetMap().feature_level >= kTimeMasterFeatureLevel;
+  directory.time.has_logged_change = true;
 }
 
 void Change::PutDirectoryTime(CachedInode& directory, Timestamp time) {
   using enum DirectoryTime::Kind;
   const NodeId node = session_.membership.GetNodeId();
-  DirectoryTime value{time, node == DirectoryTime::kMasterIndex ? kPermits : kChange};
-  if (session_.membership.GetMap().feature_level < kTimeMasterFeatureLevel) value.kind = kUntracked;
+  const DirectoryTime value{time, node == DirectoryTime::kMasterIndex ? kPermits : kChange};
   PutBlock(directory.inode.time_range + node, EncodeTagged(value));
   directory.time.estimate.reset();
   directory.time.is_current = false;

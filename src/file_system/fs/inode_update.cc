@@ -145,7 +145,7 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
     inode.status.modify_time = change.GetTime();
   }
   ApplyAttributeChanges(inode, changes);
-  if (changes.modify_time && inode.IsDirectory()) MarkExplicitTime(session, inode);
+  if (changes.modify_time && inode.IsDirectory()) inode.has_explicit_time = true;
   inode.status.change_time = change.GetTime();
   change.PutInode(cached);
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
@@ -234,7 +234,7 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
   CO_TRY(CheckNotAbandoned(pending.call));
   CO_TRY(CheckExtendedAttributeChange(pending.call, *locked.cached, name));
   CO_TRY(name == kExclusionAttribute && value
-             ? ExcludeEntries(session.membership.GetMap(), locked.GetInode())
+             ? ExcludeEntries(locked.GetInode())
              : UpdateExtendedAttribute(locked.GetInode(), name, value, flags));
   Change change(session);
   locked.GetInode().status.change_time = change.GetTime();

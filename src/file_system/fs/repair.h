@@ -48,7 +48,6 @@ struct RestoreMapPage {
 
 using Repair = std::variant<RemoveEntry, SetLinkCount, ReattachInode, DiscardBlock, RestoreMapPage>;
 
-inline constexpr uint32_t kSalvageFeatureLevel = 3;
 // For a block that may be out of date. Returns an inode or map page in a form that is unreadable
 // until a repair has moved its file, or nothing for a block that must be discarded.
 Buffer SalvageBlock(const Block& block);

@@ -213,13 +213,11 @@ Task<Result<CompareReplicasResponse>> CheckService::HandleRequest(CompareReplica
 rpc::ResponseTask<DiscardLostRangesRequest> CheckService::HandleRequest(
     DiscardLostRangesRequest request) {
   DiscardLostRangesRequest::Response response;
-  const block::SalvageFunction salvage =
-      membership_.GetMap().feature_level >= fs::kSalvageFeatureLevel ? fs::SalvageBlock : nullptr;
   for (const RangeItem& item : request.items) {
     CO_TRY(CheckNoLogCheckpoint(membership_.GetMap(), item.range));
     for (const auto& [disk, store] : server_.ListStores()) {
-      response.has_damage |=
-          CO_TRY(co_await block::DiscardLostRanges(membership_, disk, *store, item.range, salvage));
+      response.has_damage |= CO_TRY(co_await block::DiscardLostRanges(
+          membership_, disk, *store, item.range, fs::SalvageBlock));
     }
   }
   for (const BlockNumber number : request.differing_blocks) {

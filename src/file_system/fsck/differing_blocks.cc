@@ -28,7 +28,6 @@ Task<Result<Epoch>> RepairDifferingBlocks(CheckSource& source,
                                           const std::vector<Finding>& findings) {
   if (std::ranges::count(findings, FindingKind::kReplicasDiffer, &Finding::kind) == 0) co_return 0;
   cluster::ClusterMap map = CO_TRY(co_await source.GetMap());
-  if (map.feature_level < cluster::DeclareRangesLost::kFeatureLevel) co_return 0;
   std::map<GroupId, uint32_t> counter_loss_counts;  // 0 keeps a group's count.
   for (const Finding& finding : findings) {
     if (finding.kind != FindingKind::kReplicasDiffer) continue;

@@ -150,7 +150,6 @@ class ClusterScan {
                           inventory_.inode_count += response.inode_count;
                           inventory_.data_block_count += response.data_block_count;
                           inventory_.group_inode_counts[group] += response.inode_count;
-                          inventory_.reports_losses &= response.reports_losses;
                           AppendAll(inventory_.survivors, response.survivors);
                           AppendAll(inventory_.locked_blocks, response.locked_blocks);
                           AppendAll(directories_, response.directories);

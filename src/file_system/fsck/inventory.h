@@ -42,7 +42,7 @@ struct Inventory {
   std::set<GroupId> unavailable_groups;
   std::set<Finding> findings;  // Those that need no `references`.
   std::vector<fs::InodeNumber> selected_owners;
-  bool reports_losses = true;  // These three combine the fields of every ScanGroupResponse.
+  // These two combine the fields of every ScanGroupResponse.
   std::vector<fs::InodeNumber> survivors;
   std::vector<LockedBlocks> locked_blocks;
   std::map<GroupId, uint64_t> group_inode_counts;

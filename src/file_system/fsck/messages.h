@@ -104,7 +104,7 @@ struct ScanGroupResponse {
   std::vector<RangeOwner> range_owners;
   // These cover the other metadata blocks. Each is within one aligned range of kOccupiedRangeSize.
   std::vector<BlockRange> occupied_ranges;
-  bool reports_losses = false;             // Whether the node's release fills the next two fields.
+  bool reports_losses = false;             // Always set. Release 0.3.0 reads it.
   std::vector<fs::InodeNumber> survivors;  // See fs::IsLossSurvivor.
   std::vector<LockedBlocks> locked_blocks;
 };

@@ -74,11 +74,6 @@ Task<Result<Epoch>> AcceptRangeLoss(CheckSource& source, std::vector<BlockRange>
     loses_counters |= has_counters;
   }
   const cluster::DeclareRangesLost change{{counter_loss_counts.begin(), counter_loss_counts.end()}};
-  if (map.feature_level < cluster::DeclareRangesLost::kFeatureLevel) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "discarding a lost range needs feature level {}; upgrade every node first",
-                        cluster::DeclareRangesLost::kFeatureLevel);
-  }
   if (loses_counters) CO_TRY(co_await source.ChangeMap(change));
 
   const EventLoop& loop = co_await GetCurrentLoop();

@@ -57,10 +57,6 @@ Task<Result<UnverifiedInodes>> FindUnverifiedInodes(CheckSource& source,
                                                     std::vector<Incarnation> logs,
                                                     std::vector<LockedBlocks> locked_blocks) {
   const cluster::ClusterMap map = CO_TRY(co_await source.GetMap());
-  // The map does not record a salvage.
-  if (logs.empty() && map.CountLosses() == 0 && map.feature_level < fs::kSalvageFeatureLevel) {
-    co_return UnverifiedInodes();
-  }
   const LoggedBlocks logged = SelectLoggedBlocks(map, logs, locked_blocks);
   ScanPlan plan = MakeEmptyPlan();
   plan.is_range_selected = std::bind_front(&LoggedBlocks::OverlapsRange, &logged);
@@ -81,8 +77,7 @@ Task<Result<UnverifiedInodes>> FindUnverifiedInodes(CheckSource& source,
 
   std::set<Finding> findings;
   if (inode_count > 0) findings = DescribeListedInodes(CO_TRY(co_await RunScan(source, plan)));
-  co_return UnverifiedInodes{{findings.begin(), findings.end()},
-                             is_within_limit && inventory.reports_losses};
+  co_return UnverifiedInodes{{findings.begin(), findings.end()}, is_within_limit};
 }
 
 }  // namespace wutong::fsck

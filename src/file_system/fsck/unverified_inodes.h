@@ -15,7 +15,7 @@ Task<Result<std::vector<LockedBlocks>>> CollectLockedBlocks(CheckSource& source)
 
 struct UnverifiedInodes {
   std::vector<Finding> findings;  // As DescribeListedInodes.
-  // False if there are more than kMaxExtraInodeCount, or a storage node runs an older release.
+  // False if there are more than kMaxExtraInodeCount.
   bool is_complete = true;
 };
 

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <ctime>
 
-#include "lock/table_handover.h"
+#include "base/safety_rules.h"
 #include "lock_testing/lock_cluster.h"
 #include "lock_testing/random_lock_workload.h"
 #include "sim_runtime/test_settings.h"
@@ -281,9 +281,11 @@ class RandomLockRun {
                   kNodeCount,
                   kGroupCount,
                   {.max_lock_count = 2 + seed % 8},
-                  {.max_lock_count = 3 + seed % 5, .stalled_recovery_timeout = 200ms},
-                  seed % 7 < 3 ? kHandoverFeatureLevel - 1 : kHandoverFeatureLevel}),
-        simulator_(cluster_.GetSimulator()) {}
+                  {.max_lock_count = 3 + seed % 5, .stalled_recovery_timeout = 200ms}}),
+        simulator_(cluster_.GetSimulator()) {
+    // A master then rebuilds its table from the reports after an orderly move too.
+    if (seed % 7 < 3) handover_removal_.emplace("table_handover");
+  }
 
   Violations RunFaults() {
     for (NodeId node = 0; node < kNodeCount; ++node) StartWorkers(node);
@@ -317,6 +319,8 @@ class RandomLockRun {
  private:
   static constexpr NodeId kNodeCount = 5;
   static constexpr GroupId kGroupCount = 3;
+
+  std::optional<ScopedRuleRemoval> handover_removal_;
 
   uint32_t GenerateIndex(uint32_t limit) { return simulator_.GetRandom()() % limit; }
   bool IsLive(NodeId node) const { return cluster_.GetMap().nodes.at(node).incarnation != 0; }

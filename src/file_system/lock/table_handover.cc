@@ -15,7 +15,6 @@ Task<> SendTable(std::shared_ptr<GroupMaster> master, cluster::NodeList receiver
   const Mastership& mastership = master->GetMastership();
   cluster::Membership& membership = mastership.membership;
   if (!master->HasTable() || master->GetTable().HasBlockedRanges() ||
-      membership.GetMap().feature_level < kHandoverFeatureLevel ||
       !IsRuleEnabled("table_handover")) {
     co_return;
   }

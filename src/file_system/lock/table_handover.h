@@ -10,8 +10,6 @@
 
 namespace wutong::lock {
 
-inline constexpr uint32_t kHandoverFeatureLevel = 3;
-
 struct HandoverRequest {
   static constexpr rpc::MethodId kMethod = 50;
   using Response = rpc::EmptyResponse;

@@ -20,8 +20,7 @@ constexpr NodeId kWriter = 4;
 // Node 0 is the master. The holder has logged both blocks, and released one of them.
 class HandoverCluster : public LockCluster {
  public:
-  HandoverCluster()
-      : LockCluster({.node_count = 5, .group_count = 1, .feature_level = kHandoverFeatureLevel}) {
+  HandoverCluster() : LockCluster({.node_count = 5, .group_count = 1}) {
     EXPECT_TRUE(TryWrite(kHolder, kHeldName) && TryWrite(kHolder, kReleasedName));
     GetOwner(kHolder).GetClient().Release(kReleasedName, kModeX);
     GetSimulator().RunFor(100ms);

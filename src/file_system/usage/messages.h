@@ -47,7 +47,6 @@ struct UsagePage {
 
 struct ScanUsageRequest {
   static constexpr rpc::MethodId kMethod = 115;
-  static constexpr uint32_t kFeatureLevel = 3;
   using Response = UsagePage;
   GroupId group = 0;
   uint64_t first_index = 0;

@@ -64,8 +64,6 @@ void ServeQuotas(cluster::Membership& membership, block::BlockClient& blocks,
 }
 
 Task<Result<>> ChangeQuota(cluster::Membership& membership, cluster::QuotaChange change) {
-  // An earlier controller cannot decode the change.
-  CO_TRY(cluster::CheckQuotaFeatureLevel(membership.GetMap()));
   CO_TRY(co_await membership.Call(membership.GetNodeId(), ChangeQuotaRequest{change},
                                   {rpc::Channel::kBackground, kChangeTimeout}));
   if (const auto* setting = std::get_if<cluster::SetQuota>(&change)) {

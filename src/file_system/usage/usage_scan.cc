@@ -109,11 +109,6 @@ void ServeUsageScans(cluster::Membership& membership, block::BlockClient& blocks
 
 Task<Result<UsagePage>> ScanUsage(cluster::Membership& membership, ScanUsageRequest request) {
   CO_TRY(ValidateRequest(membership.GetMap(), request));
-  if (membership.GetMap().feature_level < ScanUsageRequest::kFeatureLevel) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "this needs feature level {}, and the cluster has {}; upgrade every node",
-                        ScanUsageRequest::kFeatureLevel, membership.GetMap().feature_level);
-  }
   for (int attempt = 1;; ++attempt) {
     Result<UsagePage> page = co_await CallPrimary(membership, request);
     if (page) co_return page;

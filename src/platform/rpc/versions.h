@@ -16,8 +16,8 @@ struct VersionRange {
 struct SupportedVersions {
   // Of the handshake and the frames.
   static inline VersionRange wire_versions{.max = 2, .min = 2};
-  // Of the methods and the stored structures.
-  static inline VersionRange feature_levels{.max = 4, .min = 0};
+  // Of the methods and the stored structures. Stored data of a lower level opens too.
+  static inline VersionRange feature_levels{.max = 4, .min = 3};
 };
 
 }  // namespace wutong::rpc

@@ -68,13 +68,7 @@ std::vector<std::string> ListNames(const cluster::ClusterMap& map, const std::se
 }
 
 template <typename Change>
-Task<Result<Json>> RequestChange(node::Node& node, uint32_t feature_level, Change change) {
-  if (feature_level < Change::kFeatureLevel) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "this command needs feature level {}, and the cluster has {}; upgrade the "
-                        "nodes that 'wutong status' names",
-                        Change::kFeatureLevel, feature_level);
-  }
+Task<Result<Json>> RequestChange(node::Node& node, Change change) {
   CO_TRY(co_await cluster::RequestOperatorChange(node.GetRpcEndpoint(), node.GetControllers(),
                                                  std::move(change)));
   co_return Json();
@@ -111,14 +105,14 @@ Task<Result<Json>> SetMaintenance(node::Node& node, Json request) {
   cluster::SetMaintenance change{ListNames(*map, nodes), duration_seconds};
   // A controller of release 0.3.0 does not check this.
   CO_TRY(cluster::CheckMaintenance(*map, change, cluster::GetLiveness(status)));
-  co_return co_await RequestChange(node, status.feature_level, std::move(change));
+  co_return co_await RequestChange(node, std::move(change));
 }
 
 template <bool kIsDraining>
 Task<Result<Json>> SetDraining(node::Node& node, Json request) {
   const auto [status, map] = CO_TRY(co_await QueryCluster(node));
   cluster::DrainNodes change{ListNames(*map, CO_TRY(SelectNodes(*map, request))), kIsDraining};
-  co_return co_await RequestChange(node, status.feature_level, std::move(change));
+  co_return co_await RequestChange(node, std::move(change));
 }
 
 // Fails if the command "remove" would refuse one of "names".

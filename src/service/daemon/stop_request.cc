@@ -9,16 +9,6 @@
 namespace wutong::daemon {
 namespace {
 
-// Such a controller starts no copy for a stop.
-bool HasOldController(const cluster::ClusterMap& map) {
-  constexpr uint32_t kCopyFeatureLevel = 3;
-  return std::ranges::any_of(map.nodes, [](const auto& entry) {
-    const cluster::NodeRecord& node = entry.second;
-    return node.is_controller && node.incarnation != 0 &&
-           node.max_feature_level < kCopyFeatureLevel;
-  });
-}
-
 // The controller may count the node as leaving, so it stops even if the command is interrupted.
 monitor::Json BeginStop() {
   kill(getpid(), SIGTERM);
@@ -36,8 +26,7 @@ Task<Result<monitor::Json>> HandleStopRequest(node::Node& node) {
   const cluster::ClusterMap& map = membership.GetMap();
   co_return monitor::Json{
       {"is_stopping", false},
-      {"last_replica_count", cluster::ListLastReplicas(map, membership.GetNodeId()).size()},
-      {"has_old_controller", HasOldController(map)}};
+      {"last_replica_count", cluster::ListLastReplicas(map, membership.GetNodeId()).size()}};
 }
 
 }  // namespace wutong::daemon

@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/codec.h"
+#include "cluster/map/feature_level.h"
 #include "daemon/dependency_checks.h"
 #include "fuse_linux/procfs/proc_reader.h"
 #include "host/child_process.h"
@@ -77,7 +78,9 @@ Result<> ConfirmHandover(const host::Path& config_path, const std::string& reque
     return MakeError(ErrorCode::kInvalidArgument, "the saved state has format {} instead of {}",
                      format_tag, SavedNode::kFormatTag);
   }
-  if (!rpc::SupportedVersions::feature_levels.Contains(feature_level)) {
+  // A node that has not joined sends 0.
+  if (feature_level != 0) TRY(cluster::CheckMinFeatureLevel(feature_level));
+  if (feature_level > rpc::SupportedVersions::feature_levels.max) {
     return MakeError(ErrorCode::kInvalidArgument, "feature level {} is not supported",
                      feature_level);
   }

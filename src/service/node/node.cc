@@ -101,12 +101,7 @@ Node::Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<rpc
                      .index_cache_bytes = budget_.index_bytes,
                      .journal_bytes = options_.journal_bytes,
                      .format1_index = options_.format1_index,
-                     .may_stamp_batches =
-                         [this] {
-                           return incarnation_ &&
-                                  incarnation_->membership->GetMap().feature_level >=
-                                      store::kStampedBatchFeatureLevel;
-                         }},
+                     .may_stamp_batches = [this] { return static_cast<bool>(incarnation_); }},
                     environment_.wrap_store),
       scope_(environment_.loop) {
   fs::FileSystemOptions file_system_options = options_.file_system;

@@ -6,7 +6,6 @@
 namespace wutong::block {
 namespace {
 
-constexpr uint32_t kScrubPositionFeatureLevel = 3;
 // Beyond the blocks of the disk's copy of the map.
 constexpr BlockNumber kPositionNumber = MakeBlockNumber(store::kReservedGroup, uint64_t{1} << 32);
 
@@ -19,7 +18,6 @@ Task<ScrubPosition> LoadScrubPosition(store::BlockStore& store) {
 }
 
 Task<> SaveScrubPosition(ServerContext& server, ScrubPosition position) {
-  if (server.membership.GetMap().feature_level < kScrubPositionFeatureLevel) co_return;
   std::vector<Block> blocks{MakeBlock(
       kPositionNumber, server.membership.GetVersionClock().IssueVersion(), EncodeTagged(position))};
   std::ignore = co_await server.store.Write(std::move(blocks), {store::Durability::kDeferred});

@@ -14,7 +14,6 @@ namespace wutong::block {
 // receiver writes them even if the sender is fenced meanwhile. None may be a range.
 struct RelayBlocksRequest {
   static constexpr rpc::MethodId kMethod = 44;
-  static constexpr uint32_t kFeatureLevel = 3;
   using Response = rpc::EmptyResponse;
   std::vector<Block> blocks;
 };

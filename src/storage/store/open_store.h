@@ -12,8 +12,6 @@ namespace wutong::store {
 
 class Format1Index;
 
-inline constexpr uint32_t kStampedBatchFeatureLevel = 3;
-
 struct StoreOptions {
   uint64_t cluster_id = 0;
   // For journaled blocks and free-space bitmaps.

@@ -204,9 +204,9 @@ std::vector<Block> WriteBackQueue::TakeBatch() {
 std::optional<NodeId> WriteBackQueue::ChooseRelay(const Block& block) const {
   const cluster::ClusterMap& map = membership_.GetMap();
   const GroupId group = GetGroupId(block.range.first);
-  if (map.feature_level < block::RelayBlocksRequest::kFeatureLevel || block.range.count != 1 ||
-      block.data.size() > kMaxRelayedBlockSize || !IsDelayedGroup(membership_, group) ||
-      !map.IsHealthy(group) || map.groups[group].has_slow_replica) {
+  if (block.range.count != 1 || block.data.size() > kMaxRelayedBlockSize ||
+      !IsDelayedGroup(membership_, group) || !map.IsHealthy(group) ||
+      map.groups[group].has_slow_replica) {
     return std::nullopt;
   }
   return map.groups[group].GetPrimary();

@@ -16,7 +16,7 @@ struct LockClusterOptions {
   GroupId group_count = 2;  // The first master of a group is its number modulo `node_count`.
   LockClientOptions client;
   LockMasterOptions master;
-  uint32_t feature_level = 2;  // Masters hand over their tables only at a higher one.
+  uint32_t feature_level = 3;
 };
 
 // Simulated nodes that run the production lock client, lock master and RPC layer over a model of

@@ -5,7 +5,6 @@
 #include <random>
 
 #include "sim/fault_test_fixture.h"
-#include "sim/scoped_old_feature_level.h"
 
 namespace wutong::sim {
 namespace {
@@ -129,37 +128,6 @@ TEST(DirectoryTimeMasterTest, SuccessorEndsPermitsOfFencedMaster) {
   farm.ExpectConstantTimeAfterListing(farm.GetModifyTime(1));
 }
 
-// At level 2, node 2 caches the stored time under S while node 1 estimates.
-TEST(DirectoryTimeMasterTest, RiseOfFeatureLevelEndsTimeThatReaderHasCached) {
-  std::optional<ScopedOldFeatureLevel> level(2);
-  StripedDirectoryFarm farm;
-  level.reset();
-  for (const size_t index : {0, 1, 2}) {
-    farm.KillAndRecover(index, 3);
-    farm.StartNode(index);
-    ASSERT_TRUE(farm.WaitUntil([&] { return farm.IsReady(index); }));
-    farm.RunFor(30s);
-  }
-  for (int count = 0; count < 4; ++count) {
-    farm.AddEntry(3);
-    farm.GetModifyTime(1);
-  }
-  farm.KillAndRecover(3, 0);
-  const Duration cached_time = farm.GetModifyTime(2);
-  const Duration estimated_time = farm.GetModifyTime(1);
-  ASSERT_GT(estimated_time, cached_time);
-  // A path walk settles nothing.
-  EXPECT_FALSE(farm.TryCall(1, &PathClient::GetAttributes, "/shot/absent").has_value());
-  ASSERT_EQ(farm.GetMembership(0).GetMap().feature_level, 2U);
-
-  farm.RunFor(1s);
-  ASSERT_EQ(farm.GetModifyTime(2), cached_time);
-  farm.StartNode(3);
-  ASSERT_TRUE(farm.WaitUntil([&] { return farm.GetMembership(0).GetMap().feature_level > 2; }));
-  farm.RunFor(5s);
-  EXPECT_GE(farm.GetModifyTime(2), estimated_time);
-}
-
 // Calls overlap with the changes of the lock, which reach node 3 late.
 TEST(DirectoryTimeOrderTest, ConcurrentCallsShowEachChangeAndNoDecrease) {
   constexpr std::array<Duration, 6> kIntervals = {1ms, 5ms, 30ms, 120ms, 300ms, 1500ms};
@@ -206,7 +174,7 @@ TEST(DirectoryTimeOrderTest, ConcurrentCallsShowEachChangeAndNoDecrease) {
   }
 }
 
-void CheckRandomCalls() {
+TEST(DirectoryTimeOrderTest, RandomCallsShowEachChangeAndNoDecrease) {
   constexpr std::array<Duration, 8> kIntervals = {2ms, 10ms, 25ms, 50ms, 150ms, 150ms, 1200ms, 6s};
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     StripedDirectoryFarm farm(seed);
@@ -228,13 +196,6 @@ void CheckRandomCalls() {
       farm.RunFor(kIntervals[generator() % kIntervals.size()]);
     }
   }
-}
-
-TEST(DirectoryTimeOrderTest, RandomCallsShowEachChangeAndNoDecrease) { CheckRandomCalls(); }
-
-TEST(DirectoryTimeOrderTest, RandomCallsShowEachChangeAndNoDecreaseDuringUpgrade) {
-  const ScopedOldFeatureLevel level(2);
-  CheckRandomCalls();
 }
 
 }  // namespace

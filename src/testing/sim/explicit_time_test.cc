@@ -1,8 +1,5 @@
 // A modification time that a call has set on a shared directory.
-#include <gtest/gtest-spi.h>
-
 #include "sim/fault_test_fixture.h"
-#include "sim/scoped_old_feature_level.h"
 
 namespace wutong::sim {
 namespace {
@@ -50,17 +47,6 @@ TEST_F(ExplicitTimeTest, SurvivesFenceOfReader) {
   Call(1, &PathClient::ListDirectory, "/shot");
   RunFor(30s);
   EXPECT_EQ(GetModifySeconds(2), kExplicitSeconds);
-}
-
-class MixedReleaseTimeTest : ScopedOldFeatureLevel, public ExplicitTimeTest {};
-
-// An expected failure: `Inode::has_explicit_time` needs feature level 2.
-TEST_F(MixedReleaseTimeTest, SurvivesCallsThatChangeNothing) {
-  RemoveAbsentAttribute();
-  GetModifySeconds(1);
-  EXPECT_EQ(GetErrno(WaitForCall(StartCall(2, &PathClient::Unlink, "/shot/absent"))), ENOENT);
-  const int64_t modify_seconds = GetModifySeconds(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(modify_seconds, kExplicitSeconds), "modify_seconds");
 }
 
 }  // namespace

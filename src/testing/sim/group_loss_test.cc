@@ -2,10 +2,10 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include "base/safety_rules.h"
 #include "fsck/accept_loss.h"
 #include "node/node_check_source.h"
 #include "sim/fault_test_fixture.h"
-#include "sim/scoped_old_feature_level.h"
 #include "wal/write_back_queue.h"
 
 namespace wutong::sim {
@@ -366,10 +366,9 @@ TEST_F(OpenFileLossTest, AssessmentListsSurvivorOfEarlierLossAsAffected) {
   EXPECT_TRUE(loss.unverified.findings.empty());
 }
 
-class MixedReleaseLossTest : ScopedOldFeatureLevel, public OpenFileLossTest {};
-
 // A survivor has no `reattachment_epoch`, like a moved file that a node of 0.2.0 has rewritten.
-TEST_F(MixedReleaseLossTest, FileWithoutReattachmentEpochIsReadable) {
+TEST_F(OpenFileLossTest, SurvivorOfLossAtFeatureLevel1IsReadable) {
+  const ScopedRuleRemoval removal("loss_hides_survivors");  // Gives the map that 0.2.0 has stored.
   CreateLossSurvivor();
   EXPECT_EQ(WaitForCall(StartCall(1, &PathClient::ReadFile, "/frame")).value_or(""), "closed");
 }

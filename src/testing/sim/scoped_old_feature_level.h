@@ -4,10 +4,10 @@
 
 namespace wutong::sim {
 
-// Limits every node to `level`. Release 0.2.0 has level 1.
+// Limits every node to `level`. Release 0.3.0 has level 3.
 class ScopedOldFeatureLevel {
  public:
-  explicit ScopedOldFeatureLevel(uint32_t level = 1) {
+  explicit ScopedOldFeatureLevel(uint32_t level) {
     rpc::SupportedVersions::feature_levels.max = level;
   }
   ~ScopedOldFeatureLevel() { rpc::SupportedVersions::feature_levels = saved_levels_; }

@@ -37,10 +37,8 @@ class PathListing {
       std::ranges::for_each(finding.other_paths, print_path);
     }
     if (!unverified.is_complete) {
-      PrintLine(
-          fmt::format("Any other path may lack changes too: more than {} are unverified, or a "
-                      "storage node runs an older release.",
-                      fsck::kMaxExtraInodeCount));
+      PrintLine(fmt::format("Any other path may lack changes too: more than {} are unverified.",
+                            fsck::kMaxExtraInodeCount));
     }
   }
   Result<> PrintEarlierRuns(const cluster::ClusterMap& map) {

@@ -9,9 +9,6 @@
 namespace wutong::cli {
 namespace {
 
-// An earlier controller would keep the node permanently.
-constexpr uint32_t kEphemeralFeatureLevel = 3;
-
 // Two nodes of one machine in different failure domains could hold all replicas of a block.
 Result<> CheckFailureDomain(const config::NodeConfig& config,
                             const cluster::ClusterStatus& status) {
@@ -75,12 +72,6 @@ Result<> ConfigureMachine(const MachineArguments& arguments, const std::string& 
   defaults.is_ephemeral = is_ephemeral;
   defaults.has_disk = !is_ephemeral;
   config::NodeConfig config = TRY(ApplyMachineArguments(defaults, arguments));
-  if (config.is_ephemeral && status.feature_level < kEphemeralFeatureLevel) {
-    return MakeError(ErrorCode::kConflict,
-                     "an ephemeral node needs feature level {}, and the cluster has {}; upgrade "
-                     "the nodes that 'wutong status' names",
-                     kEphemeralFeatureLevel, status.feature_level);
-  }
   TRY(CheckMachineConfig(arguments.config_path, config));
   TRY(CheckFailureDomain(config, status));
 

@@ -66,12 +66,9 @@ Result<> SignalAfterCopyOfLastReplicas(const NodeProcess& node) {
       return MakeError(
           ErrorCode::kConflict,
           "node {:?} keeps running: it has the last replica of {} groups, and nothing was copied "
-          "for {} s. Start the nodes that are down or {}; see 'wutong status'. With "
+          "for {} s. Start the nodes that are down or add a disk; see 'wutong status'. With "
           "--force it stops, and calls that need those groups stall until it returns",
-          node.GetConfig().name, count, kProgressTimeout / 1s,
-          state->value("has_old_controller", false)
-              ? "upgrade the controllers, whose earlier release starts no such copy"
-              : "add a disk");
+          node.GetConfig().name, count, kProgressTimeout / 1s);
     }
     deadline = Clock::now() + kProgressTimeout;
   }

@@ -224,9 +224,7 @@ Result<> MakeExcludedDirectory(const std::string& path) {
   if (mkdir(path.c_str(), 0777) != 0) return host::MakeSystemError("create", path);
   if (setxattr(path.c_str(), std::string(fs::kExclusionAttribute).c_str(), "", 0, 0) == 0)
     return {};
-  const bool is_unsupported = errno == EOPNOTSUPP;
   auto error = host::MakeSystemError("exclude", path);
-  if (is_unsupported) error.error().message += "; upgrade every node first";
   rmdir(path.c_str());
   return error;
 }

@@ -123,6 +123,7 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
   for (const auto& [id, node] : draft_.nodes) {
     if (node.incarnation == 0) continue;
     detector_.AddIncarnation(node.incarnation, id, node.is_controller, term.GetLastRenewalBound());
+    if (HasUnsupportedProgram(node)) detector_.StopRenewing(node.incarnation);
   }
   detector_.RecordTakeover(loop.GetTime());
   EndIncarnationsBeforeLoss();
@@ -450,6 +451,7 @@ Task<> ActiveController::CommitDraft() {
 
 Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header*/,
                                                         JoinRequest request) {
+  CO_TRY(CheckFeatureLevel(ClusterMap(), request.identity.feature_levels));
   const auto& map = request.persisted_map;
   const Epoch persisted_epoch = map && map->cluster_id == draft_.cluster_id ? map->epoch : 0;
   if (MayRetireStore(request) && DetectTakeover(persisted_epoch)) {
@@ -526,11 +528,13 @@ Result<bool> ActiveController::MayAdmit(const JoinRequest& request, Duration del
   if (CountRequiredGroups(request.disks) > draft_.groups.size()) return false;
   if (draft_.nodes.empty() && verifier_.IsAwaitingFirstMap()) return false;
   const std::optional<NodeId> id = FindNodeByName(draft_, request.identity.name);
-  if (!id) return true;
+  // The level rises once the incarnations of unsupported programs are fenced.
+  const bool has_min_level = draft_.nodes.empty() || CheckMinFeatureLevel(draft_.feature_level);
+  if (!id) return has_min_level;
   const NodeRecord& node = draft_.nodes.at(*id);
   if (node.incarnation == 0) {
     // A disk that resynced from an old copy would count as complete.
-    if (!old_disk_incarnations_.empty()) return false;
+    if (!old_disk_incarnations_.empty() || !has_min_level) return false;
     return node.join_epoch <= request.fetched_epoch && detector_.MayJoin(*id, now) &&
            request.wait_time + delay >= GetJoinDelay(draft_, *id);
   }

@@ -9,6 +9,8 @@
 namespace wutong::cluster {
 namespace {
 
+// From this level on, a data disk has a copy of the map. A restored map can have a lower one.
+constexpr uint32_t kDiskMapFeatureLevel = 2;
 // How long the controller waits for nodes, which may be gone permanently.
 constexpr Duration kNodeTimeout = 30s;
 // A node that is not admitted repeats its request at least twice in this time.

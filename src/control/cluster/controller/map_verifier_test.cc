@@ -2,15 +2,13 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/map/feature_level.h"
-
 namespace wutong::cluster {
 namespace {
 
 // The store and its only disk are restored. A later node, whose disk is in `state` and shows no
 // data, offers the later map. Returns whether that map is restored.
 bool IsLaterMapRestored(DiskState state) {
-  ClusterMap stored{.epoch = 10, .cluster_id = 1, .feature_level = kDiskMapFeatureLevel};
+  ClusterMap stored{.epoch = 10, .cluster_id = 1, .feature_level = 2};
   stored.nodes[0] = {.name = "restored"};
   stored.disks[DiskId{0}] = {.uuid = 1, .state = DiskState::kOnline, .write_counter = 5};
   stored.groups.push_back({.write_set = {{.disk = DiskId{0}}}});
@@ -59,7 +57,7 @@ TEST(MapVerifierTest, RestoresNoMapOfWhichAProgramMayHaveDroppedFields) {
 TEST(MapVerifierTest, RestoreKeepsTheRemainingTimeOfAMaintenance) {
   const ClusterMap stored;
   MapVerifier verifier(stored, /*keyring=*/nullptr, /*term_id=*/1);
-  ASSERT_TRUE(verifier.RecordJoin(MakeOffer(kDiskMapFeatureLevel), TimePoint()));
+  ASSERT_TRUE(verifier.RecordJoin(MakeOffer(/*map_feature_level=*/2), TimePoint()));
   const ClusterMap map = verifier.Update(TimePoint() + 1min).value();
   EXPECT_FALSE(map.nodes.at(0).IsInMaintenance());
   EXPECT_EQ(map.nodes.at(1).maintenance_end_tick, map.tick + 50);

@@ -10,7 +10,6 @@
 namespace wutong::cluster {
 namespace {
 
-constexpr uint32_t kSlowNodeFeatureLevel = 3;
 // Of the latency of the median storage node.
 constexpr int kSlowDiskFactor = 8;
 // In this time every other node sends a heartbeat, which shows whether it is slow too.
@@ -95,7 +94,7 @@ bool SlowNodeDetector::UpdateMarks(ClusterMap& map, TimePoint now) {
 bool SlowNodeDetector::DemoteNodes(ClusterMap& map, TimePoint now) {
   if (std::ranges::none_of(reports_ | std::views::values,
                            [](const Report& report) { return report.high_since.has_value(); }) ||
-      map.feature_level < kSlowNodeFeatureLevel || !IsRuleEnabled("slow_nodes_are_demoted")) {
+      !IsRuleEnabled("slow_nodes_are_demoted")) {
     return false;
   }
   std::set<NodeId> storage_nodes;

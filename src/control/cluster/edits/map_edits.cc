@@ -320,9 +320,7 @@ struct OperatorChangeEditor {
     if (IsRuleEnabled("drop_obsolete_copies")) RecordObsoleteCopies(group, sets);
     group.past_write_sets = std::move(sets);
     group.loss_count += 1 + std::exchange(group.counter_loss_count, 0);
-    // A node of an earlier level drops Inode::reattachment_epoch whenever it rewrites an inode.
-    constexpr uint32_t kReattachmentEpochFeatureLevel = 2;
-    group.are_survivors_moved = map.feature_level >= kReattachmentEpochFeatureLevel;
+    group.are_survivors_moved = IsRuleEnabled("loss_hides_survivors");
     group.loss_epoch = map.epoch;
     // What remains of a log may be older than blocks that have gone home.
     for (const auto& [incarnation, record] : auto(map.incarnations)) {

@@ -57,15 +57,8 @@ struct QuotaEditor {
 
 }  // namespace
 
-Result<> CheckQuotaFeatureLevel(const ClusterMap& map) {
-  if (map.feature_level >= kQuotaFeatureLevel) return {};
-  return MakeError(ErrorCode::kConflict, "quotas need feature level {}; upgrade every node first",
-                   kQuotaFeatureLevel);
-}
-
 Result<> ApplyQuotaChange(ClusterMap& map, Incarnation sender, uint64_t sequence,
                           const QuotaChange& change) {
-  TRY(CheckQuotaFeatureLevel(map));
   return std::visit(QuotaEditor{map.quotas, map.tick, sequence,
                                 map.incarnations.at(sender).quota_change_sequence},
                     change);

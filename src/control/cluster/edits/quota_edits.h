@@ -4,7 +4,6 @@
 
 namespace wutong::cluster {
 
-Result<> CheckQuotaFeatureLevel(const ClusterMap& map);
 // Changes nothing if it fails. `sequence` is that of the request of `sender`. A SetQuota that
 // follows a later one is taken for a delayed duplicate, so send one at a time.
 Result<> ApplyQuotaChange(ClusterMap& map, Incarnation sender, uint64_t sequence,

@@ -17,10 +17,6 @@ RestartReservation& GetReservation(ClusterMap& map, Incarnation sender) {
 
 Result<> StartReservation(ClusterMap& map, Incarnation sender, uint64_t sequence,
                           const ReserveForRestart& change) {
-  if (map.feature_level < kRestartFeatureLevel) {
-    return MakeError(ErrorCode::kConflict, "the cluster has feature level {}, which is below {}",
-                     map.feature_level, kRestartFeatureLevel);
-  }
   RestartReservation& reservation = GetReservation(map, sender);
   // A delayed duplicate must not undo a later request.
   if (reservation.incarnation == sender && sequence <= reservation.sequence) return {};

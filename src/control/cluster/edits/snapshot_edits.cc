@@ -140,15 +140,7 @@ struct SnapshotEditor {
 
 }  // namespace
 
-Result<> CheckSnapshotFeatureLevel(const ClusterMap& map) {
-  if (map.feature_level >= kSnapshotFeatureLevel) return {};
-  return MakeError(ErrorCode::kConflict,
-                   "snapshots need feature level {}; upgrade every node first",
-                   kSnapshotFeatureLevel);
-}
-
 Result<> ApplySnapshotChange(ClusterMap& map, const SnapshotChange& change) {
-  TRY(CheckSnapshotFeatureLevel(map));
   return std::visit(SnapshotEditor{map, map.snapshots}, change);
 }
 

@@ -4,7 +4,6 @@
 
 namespace wutong::cluster {
 
-Result<> CheckSnapshotFeatureLevel(const ClusterMap& map);
 // Changes nothing if it fails.
 Result<> ApplySnapshotChange(ClusterMap& map, const SnapshotChange& change);
 

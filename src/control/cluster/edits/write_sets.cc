@@ -295,8 +295,7 @@ class WriteSetPlanner {
       const std::optional<DiskId> disk = map_.FindDisk(uuid);
       const DiskStatus* status = disk && map_.IsOnline(*disk) ? ledger_[*disk].status : nullptr;
       return status != nullptr &&
-             (!status->drops_obsolete_copies ||
-              !std::ranges::binary_search(status->groups, id, {}, &GroupUsage::value_type::first));
+             !std::ranges::binary_search(status->groups, id, {}, &GroupUsage::value_type::first);
     });
   }
 

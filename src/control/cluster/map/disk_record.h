@@ -70,7 +70,7 @@ struct DiskStatus {
   uint64_t write_counter = 0;  // Of completed flushes; an old copy of the disk has a lower one.
   GroupUsage groups;
   std::vector<GroupId> damaged_groups;  // Those of which its index has lost a range.
-  bool drops_obsolete_copies = false;   // An earlier release does not.
+  bool drops_obsolete_copies = false;   // Always set. A controller of release 0.3.0 reads it.
   // Of the groups that have more assigned disks than replicas, those that it has since read whole,
   // and repaired from the others. Unset by an earlier release, which does not.
   std::optional<std::set<GroupId>> verified_groups;

@@ -6,13 +6,14 @@ namespace wutong::cluster {
 namespace {
 
 constexpr uint64_t kAbsenceTicks = 600;
+constexpr uint32_t kOldLevel = 3;  // Of release 0.3.0.
 
 TEST(FeatureLevelTest, RisesOnceEveryNodeSupportsIt) {
   ClusterMap map;
   map.nodes[0].max_feature_level = 1000;
-  map.nodes[1].max_feature_level = 0;
+  map.nodes[1].max_feature_level = kOldLevel;
   RaiseFeatureLevel(map, kAbsenceTicks);
-  EXPECT_EQ(map.feature_level, 0);
+  EXPECT_EQ(map.feature_level, kOldLevel);
   map.nodes.erase(1);
   RaiseFeatureLevel(map, kAbsenceTicks);
   EXPECT_EQ(map.feature_level, rpc::SupportedVersions::feature_levels.max);
@@ -21,11 +22,33 @@ TEST(FeatureLevelTest, RisesOnceEveryNodeSupportsIt) {
   EXPECT_FALSE(CheckFeatureLevel(map, {.max = 1000, .min = 1000}));
 }
 
+TEST(FeatureLevelTest, StoredMapRisesToMinimumOnceUnsupportedProgramsAreFenced) {
+  for (const uint32_t level : {0, 1, 2}) {
+    ClusterMap map{.feature_level = level};
+    map.nodes[0] = {.incarnation = 1, .is_controller = true, .max_feature_level = level};
+    EXPECT_TRUE(CheckFeatureLevel(map, rpc::SupportedVersions::feature_levels));
+    EXPECT_FALSE(CheckMinFeatureLevel(level));
+    RaiseFeatureLevel(map, kAbsenceTicks);
+    EXPECT_EQ(map.feature_level, level);
+    map.nodes[0].incarnation = 0;
+    RaiseFeatureLevel(map, kAbsenceTicks);
+    EXPECT_EQ(map.feature_level, kOldLevel);
+  }
+}
+
+TEST(FeatureLevelTest, RefusesUnsupportedProgramsAtTheirOwnLevel) {
+  for (const uint32_t level : {1, 2}) {
+    ClusterMap map{.feature_level = level};
+    map.nodes[0].max_feature_level = level;
+    EXPECT_FALSE(CheckFeatureLevel(map, {.max = level, .min = 0}));
+    EXPECT_TRUE(CheckFeatureLevel(map, {.max = kOldLevel, .min = 0}));
+  }
+}
+
 // Nodes 0 and 1 run this release and store the only group. Node 2 has an earlier release, and has
 // been down for kAbsenceTicks.
 class AbsentNodeLevelTest : public testing::Test {
  protected:
-  static constexpr uint32_t kOldLevel = 1;
   static constexpr DiskId kAbsentDisk{2};
 
   AbsentNodeLevelTest() {
@@ -50,11 +73,6 @@ class AbsentNodeLevelTest : public testing::Test {
 TEST_F(AbsentNodeLevelTest, IgnoresAndThenRefusesTheNode) {
   EXPECT_EQ(RaiseLevel(), rpc::SupportedVersions::feature_levels.max);
   EXPECT_FALSE(CheckFeatureLevel(map_, {.max = kOldLevel, .min = 0}));
-}
-
-TEST_F(AbsentNodeLevelTest, AdmitsOnlyLaterProgramsAtTheOldLevel) {
-  EXPECT_FALSE(CheckFeatureLevel(map_, {.max = kOldLevel, .min = 0}));
-  EXPECT_TRUE(CheckFeatureLevel(map_, {.max = kOldLevel + 1, .min = 0}));
 }
 
 TEST_F(AbsentNodeLevelTest, CountsRecentlyFencedNode) {

@@ -103,20 +103,17 @@ struct SetReplicaCount {
 };
 // Records that groups lose ranges of blocks, and ends every live incarnation.
 struct DeclareRangesLost {
-  static constexpr uint32_t kFeatureLevel = 2;
   // Each with its CountCounterLosses(), plus 1 if it loses its allocation counters.
   std::vector<std::pair<GroupId, uint32_t>> groups;
 };
 // As DrainNode, for all of the nodes or none.
 struct DrainNodes {
-  static constexpr uint32_t kFeatureLevel = 3;
   std::vector<std::string> names;
   bool is_draining = true;
 };
 // Prepares all of the nodes, or none, to be off together; see docs/maintenance.md. Refused if no
 // other disk has room for a group that lies wholly on them. A duration of 0 ends their maintenance.
 struct SetMaintenance {
-  static constexpr uint32_t kFeatureLevel = 3;
   std::vector<std::string> names;
   uint32_t duration_seconds = 0;
 };

@@ -13,7 +13,6 @@
 
 namespace wutong::cluster {
 
-inline constexpr uint32_t kQuotaFeatureLevel = 3;
 inline constexpr size_t kMaxQuotaCount = 1000;
 
 // Ascending and never reused. 0 stands for no quota.

@@ -7,8 +7,6 @@
 
 namespace wutong::cluster {
 
-inline constexpr uint32_t kRestartFeatureLevel = 3;
-
 // The bytes of a file that a restarting node has locked. flock and fcntl locks share this form.
 struct ReservedRange {
   BlockNumber inode = 0;

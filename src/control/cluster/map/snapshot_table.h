@@ -10,7 +10,6 @@
 
 namespace wutong::cluster {
 
-inline constexpr uint32_t kSnapshotFeatureLevel = 3;
 inline constexpr size_t kMaxSnapshotCount = 256;
 
 // Random, so that a repeated request has no further effect.

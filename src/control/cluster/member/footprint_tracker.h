@@ -37,9 +37,7 @@ class FootprintTracker {
   bool IsStarted() const { return membership_ != nullptr; }
   // Call it regularly once started. It starts the declarations that the cluster has come to need.
   void ApplyMap();
-  bool NeedsRanges(const ClusterMap& map) const {
-    return map.feature_level >= kFootprintFeatureLevel && map.disks.size() >= min_disk_count_;
-  }
+  bool NeedsRanges(const ClusterMap& map) const { return map.disks.size() >= min_disk_count_; }
   // Whether other incarnations of `map` may have declared anything.
   bool MayHaveDeclarations(const ClusterMap& map) const {
     return NeedsRanges(map) || map.feature_level >= kFootprintWitnessFeatureLevel;

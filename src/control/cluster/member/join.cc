@@ -105,6 +105,10 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
   const WatchMapResponse fetched = CO_TRY(co_await FetchMap(rpc, *link, options, join_id));
   ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(fetched.snapshot))));
   CO_TRY(CheckFeatureLevel(map, rpc::SupportedVersions::feature_levels));
+  // A controller that reports its level raises the map to the minimum before it admits a node.
+  if (fetched.max_feature_level == 0 && !map.nodes.empty()) {
+    CO_TRY(CheckMinFeatureLevel(map.feature_level));
+  }
   JoinRequest request{
       .identity = {.name = options.name,
                    .address = rpc.GetAddress(),
@@ -173,6 +177,8 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
     if (member->GetFencedEvent().IsSet()) co_return nullptr;
     co_await member->GetChangeCondition().Wait();
   }
+  // A controller of release 0.2.1 admits the first node of a cluster at its own level.
+  CO_TRY(CheckMinFeatureLevel(member->GetMap().feature_level));
   CO_TRY(CheckHistoryContinues(options, *member));
   // The map is later than every keyring that its history had committed before the request.
   if (keyring_version > member->GetMap().keyring.version) {

@@ -2,7 +2,6 @@
 
 #include "base/block.h"
 #include "cluster/map/compression.h"
-#include "cluster/map/feature_level.h"
 #include "cluster/map/map_delta.h"
 #include "runtime/combinators.h"
 
@@ -41,12 +40,11 @@ bool NextMapSaver::IsSaveNeeded(const ClusterMap& installed) const {
 
 Task<Result<>> NextMapSaver::SaveMap(const ClusterMap& installed, ClusterMap next) {
   const auto progress = std::make_shared<Progress>();
-  const bool uses_data_disks = next.feature_level >= kDiskMapFeatureLevel;
   bool has_data_disk = false;
   for (const auto& snapshot : std::exchange(snapshots_, {})) snapshot->is_unusable = true;
   saved_deltas_ = {};
   saved_epoch_ = next.epoch;
-  if (auto disks = options_.disks->ListMapDisks(); uses_data_disks && !disks.empty()) {
+  if (auto disks = options_.disks->ListMapDisks(); !disks.empty()) {
     has_data_disk = true;
     progress->running_count = disks.size();
     const Buffer contents = CompressBuffer(EncodeSnapshot(next));
@@ -68,7 +66,7 @@ Task<Result<>> NextMapSaver::SaveMap(const ClusterMap& installed, ClusterMap nex
   for (;; co_await save_finished_.WaitUntil(loop.GetTime() + kSaveTimeout)) {
     // A node without a data disk acknowledges no write. A failed or hung system disk also stops
     // the member of the consensus store; the others have then committed this epoch without it.
-    const bool may_continue = progress->is_on_data_disk || (uses_data_disks && !has_data_disk) ||
+    const bool may_continue = progress->is_on_data_disk || !has_data_disk ||
                               (options_.is_voting && !options_.is_voting());
     if (may_continue && !HasSingleConsensusMember(installed)) co_return {};
     if (progress->system_disk_result) co_return *progress->system_disk_result;
@@ -80,8 +78,7 @@ bool NextMapSaver::CanSaveDeltas(const ClusterMap& installed,
   const auto has_snapshot = [](const auto& disk, const auto& snapshot) {
     return snapshot->disk.lock() == disk && !snapshot->is_unusable;
   };
-  return installed.feature_level >= kSavedDeltasFeatureLevel && installed.epoch == saved_epoch_ &&
-         SumSizes(saved_deltas_.deltas) < kMaxSavedDeltaBytes &&
+  return installed.epoch == saved_epoch_ && SumSizes(saved_deltas_.deltas) < kMaxSavedDeltaBytes &&
          SumSizes(deltas) < kMaxBlockSize / 2 && !UsesSystemDisk(installed) &&
          std::ranges::equal(options_.disks->ListMapDisks(), snapshots_, has_snapshot);
 }

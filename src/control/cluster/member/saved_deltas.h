@@ -6,8 +6,6 @@
 
 namespace wutong::cluster {
 
-inline constexpr uint32_t kSavedDeltasFeatureLevel = 3;
-
 // The epochs that follow the snapshot of the map on a data disk.
 struct SavedDeltas {
   static constexpr uint8_t kFormatTag = 0x1f;

@@ -80,8 +80,7 @@ bool IsUnshared(const Session& session, InodeNumber inode) {
 Task<> AppendHolders(Session& session, RefreshInodeRequest request,
                      std::vector<PeerRefresh>& refreshes) {
   const lock::LockRights rights = request.is_for_move ? lock::kNameRead : lock::kOpen;
-  if (session.membership.GetMap().feature_level < RefreshInodeRequest::kFeatureLevel ||
-      (session.locks.GetRights(request.inode) & lock::GetConflictingRights(rights)) != 0) {
+  if ((session.locks.GetRights(request.inode) & lock::GetConflictingRights(rights)) != 0) {
     co_return;
   }
   const std::optional<uint64_t> file_size =

@@ -11,7 +11,6 @@ namespace wutong::fs {
 
 struct RefreshInodeRequest {
   static constexpr rpc::MethodId kMethod = 87;
-  static constexpr uint32_t kFeatureLevel = 3;
   static constexpr size_t kBaseFieldCount = 3;
   static constexpr uint64_t kUnknownSize = UINT64_MAX;
   using Response = rpc::EmptyResponse;

@@ -49,12 +49,10 @@ Task<Result<>> FreeAllStalePages(Session& session, CachedInode& cached) {
 // Call before `request`, which is no write-back, is buffered at `offset`.
 void RecordAppendState(Session& session, OpenFile& file, const WriteRequest& request,
                        uint64_t offset) {
-  cluster::Membership& membership = session.membership;
-  const bool may_stage =
-      !request.offset && membership.GetMap().feature_level >= kStagedAppendFeatureLevel;
-  if (may_stage && file.staging_id == 0)
-    file.staging_id = membership.GetVersionClock().IssueVersion();
-  if (!may_stage || !request.may_be_continued || !request.may_be_staged || request.is_synchronous) {
+  const bool is_append = !request.offset;
+  if (is_append && file.staging_id == 0)
+    file.staging_id = session.membership.GetVersionClock().IssueVersion();
+  if (!is_append || !request.may_be_continued || !request.may_be_staged || request.is_synchronous) {
     file.incomplete_append_offset.reset();
   } else if (!file.incomplete_append_offset || !request.expected_append_offset) {
     file.incomplete_append_offset = offset;

@@ -6,8 +6,6 @@
 namespace wutong::fs {
 namespace {
 
-// A node of an earlier level drops Inode::preallocated_end whenever it rewrites an inode.
-constexpr uint32_t kPreallocatedEndFeatureLevel = 3;
 constexpr uint64_t kStepBytes = 8 * kWindowSize;
 
 // Returns the parts of `range` that have neither an extent nor inline data.
@@ -105,9 +103,7 @@ Task<Result<>> PreallocateRange(Session& session, OpenFile& file, ByteRange rang
                                 const CallStatus* call) {
   CO_TRY(co_await CheckPreallocationFits(session, file.inode, range));
   CO_TRY(co_await session.space.WaitForUpdateSpace(file.inode));
-  const bool stops_at_size =
-      session.membership.GetMap().feature_level < kPreallocatedEndFeatureLevel;
-  co_return co_await StoreZeros(session, file, range, stops_at_size, call);
+  co_return co_await StoreZeros(session, file, range, /*stops_at_size=*/false, call);
 }
 
 Task<Result<>> StoreZerosInHoles(Session& session, OpenFile& file, ByteRange range,

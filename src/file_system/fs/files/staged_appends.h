@@ -7,8 +7,6 @@
 
 namespace wutong::fs {
 
-inline constexpr uint32_t kStagedAppendFeatureLevel = 2;
-
 // The size of `inode`, extended by the data that `file` has staged.
 inline uint64_t GetStoredEnd(const Inode& inode, const OpenFile& file) {
   return inode.staging_id == file.staging_id ? inode.GetWrittenEnd() : inode.status.size;

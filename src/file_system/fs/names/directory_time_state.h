@@ -7,9 +7,6 @@
 
 namespace wutong::fs {
 
-// From this feature level on, a directory's lock master controls the estimates of its time.
-inline constexpr uint32_t kTimeMasterFeatureLevel = 3;
-
 // What the latest estimate of a directory's time was for.
 enum class EstimateUse : uint8_t { kNone, kStat, kPathWalk };
 

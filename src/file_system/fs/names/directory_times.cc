@@ -2,7 +2,6 @@
 
 #include "cluster/retry_backoff.h"
 #include "fs/change.h"
-#include "fs/names/exclusive_settling.h"
 #include "fs/names/idle_writers.h"
 #include "fs/names/stored_time.h"
 #include "fs/names/time_master.h"
@@ -25,10 +24,6 @@ constexpr uint8_t kMaxSettledAnswerCount = 3;
 // thus stays without S, for which a writer would have to wait.
 constexpr Duration kUpgradeDelay = 2s;
 
-bool HasTimeMaster(const Session& session) {
-  return session.membership.GetMap().feature_level >= kTimeMasterFeatureLevel;
-}
-
 lock::LockRights GetNodeRights(const Session& session, const LockedInode& locked) {
   return locked.pin.GetRights() | session.locks.GetRights(locked.cached->number);
 }
@@ -41,8 +36,8 @@ bool CanReportStoredTimes(const Session& session, const LockedInode& locked) {
          !ForcesPeersToEstimate(directory, GetNodeRights(session, locked));
 }
 
-bool MayEstimate(const Session& session, const DirectoryTimeState& state) {
-  return state.has_permit || state.has_logged_change || !HasTimeMaster(session);
+bool MayEstimate(const DirectoryTimeState& state) {
+  return state.has_permit || state.has_logged_change;
 }
 
 void InvalidateStoredTimes(Session& session, CachedInode& directory) {
@@ -73,10 +68,7 @@ rpc::ResponseTask<Request> CallMaster(Session& session, Request request) {
   co_return co_await session.membership.Call(*master, request);
 }
 
-// `min_idle_time` applies to the other writers, and only without a master of the time.
-Task<> RequestSettling(Session& session, InodeNumber inode, SettleTrigger trigger,
-                       Duration min_idle_time = kMinIdleTime) {
-  if (!HasTimeMaster(session)) co_return co_await SettleExclusively(session, inode, min_idle_time);
+Task<> RequestSettling(Session& session, InodeNumber inode, SettleTrigger trigger) {
   const auto response = co_await CallMaster(session, SettleTimeRequest{inode, trigger});
   if (trigger == SettleTrigger::kListing && response && response->is_settled &&
       session.kernel_cache != nullptr) {
@@ -93,13 +85,11 @@ Task<> SettleUnlessPathWalk(Session& session, InodeNumber inode) {
   const TimePoint now = session.loop.GetTime();
   if (std::exchange(state.estimate_use, EstimateUse::kNone) != EstimateUse::kStat ||
       now < state.next_request_time || GetIdleTime(session, inode) < kMinIdleTime ||
-      !MayEstimate(session, state) || !IsSharedDirectory(session, inode)) {
+      !MayEstimate(state) || !IsSharedDirectory(session, inode)) {
     co_return;
   }
-  if (HasTimeMaster(session)) {
-    state.next_request_time =
-        now + std::ssize(session.membership.GetMap().nodes) * kRequestIntervalPerNode;
-  }
+  state.next_request_time =
+      now + std::ssize(session.membership.GetMap().nodes) * kRequestIntervalPerNode;
   co_await RequestSettling(session, inode, SettleTrigger::kStat);
 }
 
@@ -134,29 +124,6 @@ rpc::ResponseTask<EndEstimatesRequest> HandleEndEstimates(Session& session,
   co_return response;
 }
 
-// An estimate from below kTimeMasterFeatureLevel is unknown to the master, and has revoked no S.
-// Logging it as kPermits makes the master call every holder.
-Task<> LogEstimatesAtUpgrade(Session& session) {
-  while (!HasTimeMaster(session)) co_await session.membership.GetChangeCondition().Wait();
-  const auto publish_estimate = [&session](InodeNumber inode, BlockRange range) -> Task<> {
-    co_await session.metadata.PublishRanges({range}, session.membership);
-    co_await RequestSettling(session, inode, SettleTrigger::kRelease);
-  };
-  std::vector<Task<>> tasks;
-  for (const InodeNumber inode : session.inodes.ListStripedDirectories()) {
-    CachedInode& directory = *session.inodes.Find(inode);
-    if (!directory.time.estimate || !HasTimeBlocks(directory.inode)) continue;
-    const DirectoryTime value{*directory.time.estimate, DirectoryTime::Kind::kPermits};
-    directory.time.estimate.reset();
-    Change change(session);
-    change.PutBlock(directory.inode.time_range + session.membership.GetNodeId(),
-                    EncodeTagged(value));
-    change.Commit(Visibility::kImmediate);
-    tasks.push_back(publish_estimate(inode, directory.inode.GetTimeRange()));
-  }
-  co_await WhenAll(std::move(tasks));
-}
-
 Task<> SettleWrittenDirectories(Session& session, std::shared_ptr<Event> completion) {
   std::vector<Task<>> tasks;
   for (const InodeNumber inode : session.inodes.ListStripedDirectories()) {
@@ -183,7 +150,6 @@ void ServeDirectoryTimes(Session& session) {
   ServeTimeMaster(session);
   session.membership.Serve<EndEstimatesRequest>(
       std::bind_front(HandleEndEstimates, std::ref(session)));
-  session.membership.GetScope().Spawn(LogEstimatesAtUpgrade(session));
 }
 
 void PrepareForIntentWrite(Session& session, InodeNumber inode) {
@@ -232,7 +198,7 @@ Task<Result<>> LoadDirectoryTimes(Session& session, const LockedInode& locked) {
   if (time) status.modify_time = status.change_time = *time;
   directory.version = std::max(directory.version, stored.max_version);
   state.is_current = true;
-  if (!is_exclusive || !HasTimeMaster(session)) co_return {};
+  if (!is_exclusive) co_return {};
 
   // X has ended the estimates of all peers.
   StopEstimating(state);
@@ -247,7 +213,7 @@ Task<Result<>> LoadDirectoryTimes(Session& session, const LockedInode& locked) {
 }
 
 bool NeedsTimeQuery(const Session& session, const LockedInode& locked) {
-  return !CanReportStoredTimes(session, locked) && !MayEstimate(session, locked.cached->time);
+  return !CanReportStoredTimes(session, locked) && !MayEstimate(locked.cached->time);
 }
 
 Task<Result<std::optional<QueriedTime>>> QueryDirectoryTime(Session& session,
@@ -279,7 +245,7 @@ void ReportDirectoryTimes(Session& session, const LockedInode& locked, Attribute
   InodeStatus& status = attributes.status;
   attributes.is_cacheable = false;
   attributes.data_version = session.membership.GetVersionClock().IssueVersion();
-  if (MayEstimate(session, directory.time)) {
+  if (MayEstimate(directory.time)) {
     status.modify_time = status.change_time = EstimateDirectoryTime(session, directory);
   } else if (const std::optional<QueriedTime>& queried = locked.queried_time) {
     // A holder of X can have written the inode since the query.
@@ -300,21 +266,15 @@ void ReleaseDirectoryTimes(Session& session, CachedInode& directory,
   DirectoryTimeState& state = directory.time;
   if ((release.dropped & lock::kModeX) != 0) ++state.generation;
   if (!directory.inode.IsStriped() || directory.inode.status.link_count == 0) return;
-  const bool drops_intent_write = (release.dropped & lock::kIntentWrite) != 0;
-  const Duration idle_time = GetIdleTime(session, directory.number);
-  bool needs_settling = false;
-  if (!HasTimeMaster(session)) {
-    if ((release.dropped & lock::kIntentRead) != 0) LogEstimate(session, directory);
-    needs_settling = drops_intent_write && (release.dropped & lock::kWrite) == 0 &&
-                     release.requested == 0 && idle_time >= kMinIdleTime;
-  } else if (drops_intent_write && std::exchange(state.has_logged_change, false)) {
-    if (!state.has_permit) LogEstimate(session, directory);
-    needs_settling = (release.requested & lock::kWrite) == 0;
+  if ((release.dropped & lock::kIntentWrite) == 0 ||
+      !std::exchange(state.has_logged_change, false)) {
+    return;
   }
+  if (!state.has_permit) LogEstimate(session, directory);
   // Otherwise the next access, which can be hours later, would become the directory's time.
-  if (needs_settling) {
+  if ((release.requested & lock::kWrite) == 0) {
     session.membership.GetScope().Spawn(
-        RequestSettling(session, directory.number, SettleTrigger::kRelease, idle_time));
+        RequestSettling(session, directory.number, SettleTrigger::kRelease));
   }
 }
 
@@ -323,12 +283,6 @@ Task<> SettleBeforeLeaving(Session& session) {
   const auto completion = std::make_shared<Event>();
   session.membership.GetScope().Spawn(SettleWrittenDirectories(session, completion));
   co_await RunWithTimeout(completion->Wait(), kTimeout);
-}
-
-void MarkExplicitTime(const Session& session, Inode& directory) {
-  // A node of a lower level would change entries under IX, and leave the flag set.
-  constexpr uint32_t kMinFeatureLevel = 2;
-  directory.has_explicit_time = session.membership.GetMap().feature_level >= kMinFeatureLevel;
 }
 
 void PreventTimeEstimates(Session& session, InodeNumber inode, const AttributeChanges& changes) {
@@ -344,7 +298,7 @@ bool IsSharedDirectory(const Session& session, InodeNumber inode) {
   const std::shared_ptr<CachedInode> cached = session.inodes.Find(inode);
   if (!cached || !HasTimeBlocks(cached->inode)) return false;
   const lock::LockRights mode = session.locks.GetRights(inode) & lock::kModeX;
-  if (mode == lock::kModeS) return HasTimeMaster(session) && !cached->time.is_current;
+  if (mode == lock::kModeS) return !cached->time.is_current;
   return mode != 0 && mode != lock::kModeX;
 }
 

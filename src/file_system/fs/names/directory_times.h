@@ -9,8 +9,6 @@
 // settled time under S, and otherwise asks the master.
 //
 // Invariant: no node reports a settled time while another may estimate.
-//
-// Below kTimeMasterFeatureLevel, exclusive_settling.h replaces the master's part.
 #pragma once
 
 #include "fs/caching/inode_locks.h"
@@ -50,9 +48,6 @@ void ReleaseDirectoryTimes(Session& session, CachedInode& directory,
 // changed or is the master of. Waits for 1 s at most, during which `session` may end.
 Task<> SettleBeforeLeaving(Session& session);
 
-// Call under X, when setting the modification time. No node estimates it until an entry changes.
-void MarkExplicitTime(const Session& session, Inode& directory);
-
 // Call after a change of attributes. Gives up IX unless this node is changing entries, because
 // peers would replace the time with their estimates.
 void PreventTimeEstimates(Session& session, InodeNumber inode, const AttributeChanges& changes);
@@ -63,7 +58,7 @@ bool IsSharedDirectory(const Session& session, InodeNumber inode);
 // pins no lock.
 Task<> SettleForListing(Session& session, InodeNumber inode);
 // Returns false if a node is changing the directory's entries. Otherwise X then leaves its time as
-// it is. Requires kTimeMasterFeatureLevel, and the caller pins no lock.
+// it is. The caller pins no lock.
 Task<bool> SettleIfIdle(Session& session, InodeNumber inode);
 
 }  // namespace wutong::fs

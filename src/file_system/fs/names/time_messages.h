@@ -1,5 +1,4 @@
-// The calls that keep the time of a striped directory; see directory_times.h. All but
-// IdleTimeRequest need kTimeMasterFeatureLevel.
+// The calls that keep the time of a striped directory; see directory_times.h.
 #pragma once
 
 #include "fs/layout.h"

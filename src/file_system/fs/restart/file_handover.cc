@@ -153,11 +153,6 @@ std::optional<std::string> FileHandover::AdvanceHandover() {
   }
   cluster::ReservedFiles files = ListReservedFiles(session_);
   if (files == cluster::ReservedFiles() || IsReserved(files)) return std::nullopt;
-  if (const uint32_t level = session_.membership.GetMap().feature_level;
-      level < cluster::kRestartFeatureLevel) {
-    return fmt::format("files are open, and the cluster has feature level {} instead of {}", level,
-                       cluster::kRestartFeatureLevel);
-  }
   if (reservation_mutex_.IsIdle()) scope.Spawn(ReserveFiles(std::move(files)));
   return fmt::format("the reservation of the open files is not confirmed: {}",
                      announcement_ ? announcement_->DescribePending(session_.membership.GetMap())

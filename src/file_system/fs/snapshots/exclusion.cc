@@ -2,8 +2,7 @@
 
 namespace wutong::fs {
 
-Result<> ExcludeEntries(const cluster::ClusterMap& map, Inode& directory) {
-  if (map.feature_level < cluster::kSnapshotFeatureLevel) return MakePosixError(EOPNOTSUPP);
+Result<> ExcludeEntries(Inode& directory) {
   if (!directory.IsDirectory()) return MakePosixError(ENOTDIR);
   if (directory.GetHistory().excludes_entries) return {};
   if (directory.IsStriped() || !directory.inline_bucket.entries.empty()) {

@@ -9,7 +9,7 @@ namespace wutong::fs {
 inline constexpr std::string_view kExclusionAttribute = "trusted.wutong.exclude";
 
 // Fails unless `directory` is a directory that is empty and not striped, or is excluded already.
-Result<> ExcludeEntries(const cluster::ClusterMap& map, Inode& directory);
+Result<> ExcludeEntries(Inode& directory);
 // Fails with EXDEV if a move to `parent` would change whether the directory `moved` is excluded.
 Result<> CheckExclusionBoundary(const Inode& moved, const Inode& parent);
 // Call before logging `child`, which has got a name in `parent`.

@@ -40,8 +40,6 @@ Task<Result<SnapshotList>> HandleRequest(Session& session, ListSnapshotsRequest 
 Task<Result<bool>> HandleRequest(Session& session, ChangeSnapshotsRequest request) {
   cluster::Membership& membership = session.membership;
   const cluster::SnapshotTable& table = membership.GetMap().snapshots;
-  // An earlier controller cannot decode the change.
-  CO_TRY(cluster::CheckSnapshotFeatureLevel(membership.GetMap()));
   if (std::holds_alternative<cluster::EndSnapshotPhase>(request.change)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "only the cluster ends a snapshot's phase");
   }
@@ -72,10 +70,8 @@ Task<Result<bool>> HandleRequest(Session& session, ChangeSnapshotsRequest reques
   }
 }
 
-Task<Result<SnapshotUsagePage>> HandleRequest(Session& session, SnapshotUsageRequest request) {
-  // A primary of an earlier release lacks the method, and the call would be repeated forever.
-  CO_TRY(cluster::CheckSnapshotFeatureLevel(session.membership.GetMap()));
-  co_return co_await MeasureSnapshots(session, std::move(request));
+auto HandleRequest(Session& session, SnapshotUsageRequest request) {
+  return MeasureSnapshots(session, std::move(request));
 }
 
 auto HandleRequest(Session& session, auto request) {
