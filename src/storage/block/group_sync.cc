@@ -553,8 +553,10 @@ class GroupCopier {
 }  // namespace
 
 rpc::ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, SyncContext context) {
-  return server.membership.Call(GetSourceNode(server, context), BeginSyncRequest{context},
-                                kBackground);
+  const BeginSyncResponse response = CO_TRY(co_await server.membership.Call(
+      GetSourceNode(server, context), BeginSyncRequest{context}, kBackground));
+  if (IsRuleEnabled("sync_floor")) server.replicas.RaiseSyncFloor(context.group, response.floor);
+  co_return response;
 }
 
 Task<Result<bool>> CopyRange(ServerContext& server, SyncResources& resources, SyncContext context,

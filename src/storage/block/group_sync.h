@@ -25,6 +25,8 @@ struct SyncResources {
   Condition urgent_syncs_finished;
 };
 
+// From then on this disk refuses writes below the source's floor, which can be above this node's
+// horizon. No tombstone below the floor is copied, so a late write would revive a deleted block.
 rpc::ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, SyncContext context);
 
 // Copies what `context.source` has of `range`. Returns whether the source has no damage there.

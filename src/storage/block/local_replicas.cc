@@ -182,6 +182,17 @@ Task<Result<>> LocalReplicas::PersistStaged(GroupId group) {
   co_return CheckRole(group, ServingRole::kPrimary);
 }
 
+void LocalReplicas::RaiseSyncFloor(GroupId group, Version floor) {
+  std::erase_if(sync_floors_,
+                [this](const auto& entry) { return entry.second <= membership_.GetHorizon(); });
+  if (floor > std::max(membership_.GetHorizon(), GetFloor(group))) sync_floors_[group] = floor;
+}
+
+Version LocalReplicas::GetFloor(GroupId group) const {
+  const auto entry = sync_floors_.find(group);
+  return std::max(store_.GetFloor(group), entry == sync_floors_.end() ? 0 : entry->second);
+}
+
 Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& request) {
   const cluster::ClusterMap& map = membership_.GetMap();
   if (!map.IsLive(writer) && IsRuleEnabled("fencing")) {
@@ -190,7 +201,7 @@ Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& reque
   }
   const auto is_below_floor = [this](const Block& block) {
     return block.version <
-               std::max(membership_.GetHorizon(), store_.GetFloor(GetGroupId(block.range.first))) &&
+               std::max(membership_.GetHorizon(), GetFloor(GetGroupId(block.range.first))) &&
            IsRuleEnabled("refuse_below_floor");
   };
   if (request.durability == store::Durability::kVisible) {
@@ -214,8 +225,8 @@ Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& reque
       return MakeError(ErrorCode::kConflict,
                        "block {:#x} has version {:#x}, below horizon {:#x} or floor {:#x} of disk "
                        "{:016x} on node {}",
-                       block.range.first, block.version, membership_.GetHorizon(),
-                       store_.GetFloor(group), store_.GetDiskId(), membership_.GetNodeId());
+                       block.range.first, block.version, membership_.GetHorizon(), GetFloor(group),
+                       store_.GetDiskId(), membership_.GetNodeId());
     }
   }
   return {};

@@ -54,6 +54,9 @@ class LocalReplicas {
   // incarnation or the previous one, is visible and durable.
   Task<Result<>> DrainGroup(GroupId group);
 
+  // Refuses the later writes to `group` below `floor`, until the incarnation ends.
+  void RaiseSyncFloor(GroupId group, Version floor);
+
   // Notes the tombstones among `blocks`, which are being written to the store.
   void RecordTombstones(const std::vector<Block>& blocks);
   // The highest version of a recorded tombstone in each group. The reader removes entries.
@@ -71,6 +74,7 @@ class LocalReplicas {
 
   void RecordTombstone(GroupId group, Version version);
   Task<Result<>> WriteAtomically(Incarnation writer, WriteBlocksRequest request);
+  Version GetFloor(GroupId group) const;
   Result<> CheckWrite(Incarnation writer, WriteBlocksRequest& request);
   Result<> CheckRole(GroupId group, ServingRole role) const;
   bool IsReadyToRead() const { return membership_.HasLease() && drained_count_ == fence_count_; }
@@ -91,6 +95,7 @@ class LocalReplicas {
   // the writes that the store accepted before this object existed.
   uint64_t fence_count_ = 1;
   uint64_t drained_count_ = 0;
+  std::map<GroupId, Version> sync_floors_;
   std::map<GroupId, Version> tombstone_versions_;
   Condition tombstone_added_;
   uint64_t discarded_data_block_count_ = 0;

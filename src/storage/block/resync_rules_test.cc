@@ -77,6 +77,54 @@ TEST(ResyncRulesTest, TargetKeepsBlockWrittenAfterSourceListing) {
   EXPECT_EQ(WriteAfterSourceListing(), "");
 }
 
+// The source's horizon has passed a tombstone, and the target's has not. A duplicate of the deleted
+// version reaches the target after its listing.
+std::string WriteDeletedVersionDuringResync() {
+  ListingGate start_gate;
+  ListingGate copy_gate;
+  Version bound = 0;
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  const size_t target = cluster.GetSecondIndex();
+  bound = cluster.IssueVersion();
+  cluster.GetMembership(cluster.GetClientIndex()).GetVersionClock().AddBoundSource([&] {
+    return bound;
+  });
+  cluster.KillAndFence(target);
+  const Block deleted = cluster.MakeTextBlock(1, "revived");
+  cluster.WriteBlocks({deleted});
+  cluster.DiscardBlocks(1);
+  cluster.WriteText(2, "missed");
+  const Version end_version = cluster.IssueVersion();
+  start_gate.Install(cluster.GetHooks(0), cluster.GetNumber(kFirstCommitRecordIndex));
+  cluster.GetHooks(target).before_write = [&](BlockNumber number) {
+    return copy_gate.WaitIfGated(number == cluster.GetNumber(2));
+  };
+  cluster.Start(target);
+  CHECK(cluster.WaitUntil([&] { return start_gate.is_reached; }));
+  cluster.GetSimulator().RunFor(3s);
+  cluster.PartitionFromControllers(target);
+  bound = std::numeric_limits<Version>::max();
+  CHECK(cluster.WaitUntil([&] { return cluster.GetMembership(0).GetHorizon() >= end_version; }));
+  // The next attempt has the new floor.
+  cluster.GetMachine(target).GetNetwork().ResetConnections();
+  start_gate.opened.Set();
+  CHECK(cluster.WaitUntil([&] { return copy_gate.is_reached; }));
+  CHECK(cluster.GetMembership(target).GetHorizon() <= deleted.version);
+  std::ignore = cluster.CallNode(
+      target, WriteBlocksRequest{.epoch = cluster.GetLatestMap().epoch, .blocks = {deleted}});
+  cluster.GetSimulator().GetNetwork().Heal();
+  copy_gate.opened.Set();
+  cluster.RestartAndSettle();
+  return cluster.ReadStoredText(target, 1);
+}
+
+TEST(ResyncRulesTest, TargetRefusesVersionBelowFloorOfSource) {
+  EXPECT_EQ(WriteDeletedVersionDuringResync(), "");
+  const ScopedRuleRemoval removal("sync_floor");
+  EXPECT_EQ(WriteDeletedVersionDuringResync(), "revived");
+}
+
 // The source reports a floor below a tombstone, and the horizon passes it before the listing.
 std::string AdvanceHorizonDuringResync() {
   ListingGate gate;
