@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "cluster/departure_gate.h"
+#include "cluster/map/handle_generation.h"
 #include "daemon/mount_lookup.h"
 #include "daemon/node_set_commands.h"
 #include "real_runtime/direct_disk.h"
@@ -70,8 +71,12 @@ Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path)
     }
   }
   const cluster::Membership* const membership = FindMembership();
-  CO_TRY(co_await CheckSuccessor(program, config_path, config_,
-                                 membership == nullptr ? 0 : membership->GetMap().feature_level));
+  uint32_t feature_level = membership == nullptr ? 0 : membership->GetMap().feature_level;
+  if (const fuse::Mount* const mount = mount_.FindConnectedMount();
+      mount != nullptr && mount->GetHandleGeneration().value_or(node_.GetHandleGeneration()) != 0) {
+    feature_level = std::max(feature_level, cluster::kHandleGenerationFeatureLevel);
+  }
+  CO_TRY(co_await CheckSuccessor(program, config_path, config_, feature_level));
   CO_TRY(CheckDisksRespond(loop_));
   CO_TRY(co_await WaitForDeparture());
   absl::Cleanup cancel_departure = [this] { node_.CancelDeparture(); };

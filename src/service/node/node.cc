@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include "cluster/departure_gate.h"
+#include "cluster/map/handle_generation.h"
 #include "cluster/member/operator_client.h"
 
 #include "cluster/map/map_lineage.h"
@@ -142,8 +143,7 @@ fs::HistoryPosition Node::GetHistoryPosition() const {
 
 uint32_t Node::GetHandleGeneration() const {
   if (!incarnation_) return previous_handle_generation_;
-  const auto& groups = incarnation_->membership->GetMap().groups;
-  return groups.empty() ? 0 : groups.front().handle_generation;
+  return cluster::GetHandleGeneration(incarnation_->membership->GetMap());
 }
 
 Task<Result<>> Node::Synchronize(bool is_final) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/fault_test_fixture.h"
+#include "sim/scoped_old_feature_level.h"
 
 namespace wutong::sim {
 namespace {
@@ -314,6 +315,34 @@ TEST(RestoredSnapshotTest, WitnessedWriteCountersAreNeeded) {
   ExpectRuleIsNeeded("nodes_witness_write_counters", DetectsReplicasFromLastEpoch);
 }
 
+// Node 0 and the diskless node 1 are a quorum of the controllers, and node 3 gets its first disk.
+// Returns whether the restore of node 0 and the loss of node 1 hide no acknowledged write.
+bool KeepsWriteWithNewStorageNode() {
+  FaultTestFarm farm({.diskless_node_count = 1, .disk_sizes = {{1, {}}}});
+  farm.Call(0, &PathClient::WriteFile, "/frame", "old");
+  farm.RunFor(10s);
+  const cluster::MemoryConsensusState consensus_state = farm.GetConsensusState();
+  const block::DiskSnapshot snapshot = farm.CopyDisk(0);
+  for (const size_t index : {2, 3}) farm.KillNode(index, /*is_power_loss=*/true);
+  farm.AddDisk(3);
+  farm.StartNode(3);
+  const PendingCall<void> write = farm.StartCall(0, &PathClient::WriteFile, "/frame", "new");
+  farm.RunFor(1min);
+  const bool is_acknowledged = write->has_value();
+
+  for (const size_t index : {0, 1, 3}) farm.KillNode(index, /*is_power_loss=*/true);
+  farm.GetConsensusState() = consensus_state;
+  farm.RestoreDisk(0, snapshot);
+  for (const size_t index : {0, 2}) farm.StartNode(index);
+  return farm.Call(2, &PathClient::ReadFile, "/frame") == (is_acknowledged ? "new" : "old");
+}
+
+// An open bug: the running nodes have the state of a power loss after which node 1 does not boot.
+TEST(RestoredSnapshotTest, RestoredControllerHidesNoWriteWithNewStorageNode) {
+  const bool keeps_write = KeepsWriteWithNewStorageNode();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_write), "keeps_write");
+}
+
 class LaterDiskTest : public RestoredBackupTest {
  protected:
   // Adds a disk to node 0 after the snapshots, deletes the files, and restores the other disks.
@@ -395,6 +424,26 @@ TEST(RestoredSnapshotTest, EachStartFromOneBackupHasAnotherHandleGeneration) {
     ASSERT_TRUE(farm.WaitUntil([&] { return farm.GetNode(i % kServerCount)->IsReady(); }));
     EXPECT_TRUE(generations.insert(farm.GetNode(i % kServerCount)->GetHandleGeneration()).second);
     farm.WriteFiles("frame", kServerCount);
+  }
+}
+
+// The absent workstation delays the raise of the level until after the merges.
+TEST(RestoredSnapshotTest, EachStartFromBackupOfEarlierLevelHasAnotherHandleGeneration) {
+  std::optional<ScopedOldFeatureLevel> old_level(3);
+  BackupFarm farm(1);
+  farm.TakeSnapshots();
+  farm.KillNode(kWorkstation);
+  std::set<uint32_t> generations{farm.GetNode(0)->GetHandleGeneration()};
+  old_level.reset();
+  for (int i = 0; i < 3; ++i) {
+    farm.RestoreServers(kServerCount);
+    farm.StartServers();
+    farm.WriteFiles("frame", kServerCount);
+    ASSERT_EQ(farm.GetLatestMap().feature_level, 3);
+    const uint32_t generation = farm.GetNode(0)->GetHandleGeneration();
+    EXPECT_TRUE(generations.insert(generation).second);
+    ASSERT_TRUE(farm.WaitUntil([&] { return farm.GetLatestMap().feature_level > 3; }, 15min));
+    EXPECT_EQ(farm.GetLatestMap().groups.front().handle_generation, generation);
   }
 }
 

@@ -12,20 +12,13 @@
 #include "cluster/edits/restart_edits.h"
 #include "cluster/edits/snapshot_edits.h"
 #include "cluster/edits/write_sets.h"
+#include "cluster/map/handle_generation.h"
 
 namespace wutong::cluster {
 namespace {
 
 // Bounds NodeRecord::last_sequences if a process keeps awaiting its first incarnation.
 constexpr size_t kMaxLastSequenceCount = 1024;
-
-// Two starts from one backup have different terms, whose ids are random. Release 0.3.0 could not
-// continue a mount whose generation is not 0.
-void RenewHandleGeneration(ClusterMap& map) {
-  constexpr uint32_t kMinFeatureLevel = 4;
-  if (map.feature_level < kMinFeatureLevel || map.lineage.empty()) return;
-  map.groups.front().handle_generation = (map.lineage.back().term_id >> 32) + map.epoch;
-}
 
 Result<NodeId> AllocateNodeId(const ClusterMap& map) {
   NodeId id = 0;

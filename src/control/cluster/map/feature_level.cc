@@ -1,5 +1,7 @@
 #include "cluster/map/feature_level.h"
 
+#include "cluster/map/handle_generation.h"
+
 namespace wutong::cluster {
 namespace {
 
@@ -66,6 +68,7 @@ void RaiseFeatureLevel(ClusterMap& map, uint64_t absence_ticks) {
   Log(LogLevel::kInfo, "raising the feature level from {} to {} in epoch {}", map.feature_level,
       level, map.epoch);
   map.feature_level = level;
+  StoreHandleGeneration(map);
 }
 
 }  // namespace wutong::cluster

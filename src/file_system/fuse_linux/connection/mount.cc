@@ -260,6 +260,9 @@ class FuseMount final : public Mount {
   }
 
   bool IsUpdatingCaches() const override { return IsMounted() && handlers_.IsUpdatingCaches(); }
+  std::optional<uint32_t> GetHandleGeneration() const override {
+    return parts_.connection->GetState().handle_generation.GetValue();
+  }
 
   void StartPageDrops() override { handlers_.GetDrain().StartPageDrops(); }
   bool IsDroppingPages() override { return handlers_.GetDrain().IsDroppingPages(); }
@@ -307,16 +310,15 @@ class FuseMount final : public Mount {
     parts_.kernel->GetWriteBackWorkers().Stop();
     parts_.kernel->GetWorkers().Stop();
     const uint64_t device = parts_.device_number;
-    SavedMount saved{
-        .mount_point = parts_.mount_point,
-        .device_number = fmt::format("{}:{}", major(device), minor(device)),
-        .device_fd = parts_.connection->ReleaseDescriptor(),
-        .protocol = parts_.connection->GetDevice().GetProtocol(),
-        .watchdog = parts_.kernel->GetWatchdog().ReleaseProcess(),
-        .sentinel = handlers_.GetSyncCalls().GetSentinel().SaveState(),
-        .handlers = handlers_.GetDispatcher().SaveState(),
-        .position = parts_.get_position(),
-        .handle_generation = parts_.connection->GetState().handle_generation.GetValue()};
+    SavedMount saved{.mount_point = parts_.mount_point,
+                     .device_number = fmt::format("{}:{}", major(device), minor(device)),
+                     .device_fd = parts_.connection->ReleaseDescriptor(),
+                     .protocol = parts_.connection->GetDevice().GetProtocol(),
+                     .watchdog = parts_.kernel->GetWatchdog().ReleaseProcess(),
+                     .sentinel = handlers_.GetSyncCalls().GetSentinel().SaveState(),
+                     .handlers = handlers_.GetDispatcher().SaveState(),
+                     .position = parts_.get_position(),
+                     .handle_generation = GetHandleGeneration()};
     for (const DeviceMessage& message : handlers_.GetDrain().TakeDeferredMessages()) {
       saved.requests.push_back(SaveRequest(message));
     }

@@ -74,6 +74,8 @@ class Mount {
   virtual bool IsRestoringViews() const = 0;
   // Whether an open file of the node's previous process may still have its old size in the kernel.
   virtual bool IsUpdatingCaches() const = 0;
+  // See HandleGeneration. Unset before the connection's first entry.
+  virtual std::optional<uint32_t> GetHandleGeneration() const = 0;
 
   // The rest passes the connection to the node's next process; see docs/restarts.md. Each method
   // that returns a string is polled, and returns what it waits for.
