@@ -168,10 +168,21 @@ class BlockServerImpl final : public BlockServer {
   }
 
   Task<Result<>> WriteToDisk(cluster::DiskId disk, Incarnation writer, WriteBlocksRequest request) {
-    return disks_.RunOnDisk(disk,
-                            [writer, request = std::move(request)](ServerContext& server) mutable {
-                              return server.replicas.Write(writer, std::move(request));
-                            });
+    return disks_.RunOnDisk(
+        disk, [writer, request = std::move(request)](ServerContext& server) mutable {
+          const bool needs_map_save = server.map_save_progress->IsSavePending() &&
+                                      request.durability != store::Durability::kVisible;
+          return needs_map_save ? WriteAndWaitForMapSave(server, writer, std::move(request))
+                                : server.replicas.Write(writer, std::move(request));
+        });
+  }
+
+  static Task<Result<>> WriteAndWaitForMapSave(ServerContext& server, Incarnation writer,
+                                               WriteBlocksRequest request) {
+    Task<> map_save = server.map_save_progress->WaitForSave();
+    CO_TRY(co_await server.replicas.Write(writer, std::move(request)));
+    co_await std::move(map_save);
+    co_return {};
   }
 
   Task<Result<>> WriteToSeveralDisks(cluster::DiskList disks, Incarnation writer,

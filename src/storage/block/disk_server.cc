@@ -11,7 +11,7 @@ namespace wutong::block {
 DiskServer::DiskServer(cluster::Membership& membership, cluster::DiskId disk,
                        const cluster::LocalDisk& local_disk, bool is_background_throttled)
     : store_(BlockDisk::GetStore(local_disk)),
-      context_(membership, disk, *store_, is_background_throttled),
+      context_(membership, disk, *store_, local_disk.map_save_progress, is_background_throttled),
       surplus_groups_{.verified = BlockDisk::GetVerifiedGroups(local_disk)},
       scope_(membership.GetLoop()) {}
 

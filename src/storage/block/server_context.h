@@ -3,16 +3,19 @@
 #include "block/background_throttle.h"
 #include "block/coalesced_operation.h"
 #include "block/local_replicas.h"
+#include "cluster/member/map_save_progress.h"
 
 namespace wutong::block {
 
 // What the requests and the background services of one disk share.
 struct ServerContext {
   ServerContext(cluster::Membership& membership, cluster::DiskId disk, store::BlockStore& store,
+                std::shared_ptr<cluster::MapSaveProgress> map_save_progress,
                 bool is_background_throttled)
       : membership(membership),
         disk(disk),
         store(store),
+        map_save_progress(std::move(map_save_progress)),
         throttle(
             std::make_shared<BackgroundThrottle>(membership.GetLoop(), is_background_throttled)),
         replicas(membership, disk, store, *throttle),
@@ -25,6 +28,7 @@ struct ServerContext {
   cluster::Membership& membership;
   cluster::DiskId disk;
   store::BlockStore& store;
+  std::shared_ptr<cluster::MapSaveProgress> map_save_progress;
   std::shared_ptr<BackgroundThrottle> throttle;  // A paced store write can outlive the server.
   LocalReplicas replicas;
   CoalescedOperation refresh_digests;

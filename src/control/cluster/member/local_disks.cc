@@ -137,15 +137,30 @@ std::vector<DiskStatus> LocalDisks::ListStatusesOfDisk(DiskId id) const {
   return ListStatuses();
 }
 
-std::vector<std::shared_ptr<LocalDisk>> LocalDisks::ListMapDisks() const {
+std::vector<std::shared_ptr<LocalDisk>> LocalDisks::ListAttachedDisks() const {
   std::vector<std::shared_ptr<LocalDisk>> disks;
   for (const auto& [path, entry] : entries_) {
     if (entry->phase >= Phase::kCounterRaised && (*entry->disk)->CanSaveMap() &&
-        entry->IsWorking()) {
+        !entry->GetFailure()) {
       disks.push_back(*entry->disk);
     }
   }
   return disks;
+}
+
+std::vector<std::shared_ptr<LocalDisk>> LocalDisks::ListMapDisks() const {
+  std::vector<std::shared_ptr<LocalDisk>> disks = ListAttachedDisks();
+  std::erase_if(disks, [](const auto& disk) { return !disk->IsMakingProgress(); });
+  return disks;
+}
+
+bool LocalDisks::IsAttached(const LocalDisk& disk) const {
+  return std::ranges::any_of(ListAttachedDisks(),
+                             [&disk](const auto& attached) { return attached.get() == &disk; });
+}
+
+Task<> LocalDisks::WaitUntilDetached(const LocalDisk& disk) const {
+  while (IsAttached(disk)) co_await Sleep(kCheckInterval / 4);
 }
 
 Task<ClusterMap> LocalDisks::LoadLatestMap() const {
@@ -359,6 +374,7 @@ void LocalDisks::BeginServices(Membership& membership) {
 }
 
 void LocalDisks::EndService(Entry& entry) {
+  if (entry.disk) (*entry.disk)->map_save_progress->Reset();
   if (std::exchange(entry.phase, Phase::kDetached) != Phase::kServed) return;
   if (observer_) observer_(entry.id, nullptr);
   seals_.value().by_disk[entry.uuid] = {entry.attach_epoch,

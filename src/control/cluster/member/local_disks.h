@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/map/map_persister.h"
+#include "cluster/member/map_save_progress.h"
 #include "cluster/membership.h"
 
 namespace wutong::cluster {
@@ -37,6 +38,9 @@ class LocalDisk {
   // A record of up to kMaxBlockSize that belongs to the copy; SaveMap empties it atomically.
   virtual Task<Result<Buffer>> LoadMapDeltas() = 0;
   virtual Task<Result<>> SaveMapDeltas(Buffer contents) = 0;
+
+  // The disk acknowledges a write only after MapSaveProgress::WaitForSave.
+  const std::shared_ptr<MapSaveProgress> map_save_progress = std::make_shared<MapSaveProgress>();
 };
 
 Task<> WaitUntilStalled(const LocalDisk& disk);
@@ -71,8 +75,12 @@ class LocalDisks {
   std::vector<DiskStatus> ListStatuses() const;
   // Only that of disk `id` if it is served, and otherwise all.
   std::vector<DiskStatus> ListStatusesOfDisk(DiskId id) const;
-  // The attached, working disks on which the node saves each epoch.
+  // The attached disks on which the node saves each epoch. One that is stalled may yet resume.
+  std::vector<std::shared_ptr<LocalDisk>> ListAttachedDisks() const;
+  // Those of them that make progress.
   std::vector<std::shared_ptr<LocalDisk>> ListMapDisks() const;
+  bool IsAttached(const LocalDisk& disk) const;
+  Task<> WaitUntilDetached(const LocalDisk& disk) const;
   // Returns the map with the highest epoch on the working disks, or an empty one.
   Task<ClusterMap> LoadLatestMap() const;
 

@@ -1,6 +1,7 @@
 #include "cluster/member/next_map_saver.h"
 
 #include "base/block.h"
+#include "base/safety_rules.h"
 #include "cluster/map/compression.h"
 #include "cluster/map/map_delta.h"
 #include "runtime/combinators.h"
@@ -35,16 +36,16 @@ bool NextMapSaver::UsesSystemDisk(const ClusterMap& installed) const {
 }
 
 bool NextMapSaver::IsSaveNeeded(const ClusterMap& installed) const {
-  return UsesSystemDisk(installed) || !options_.disks->ListMapDisks().empty();
+  return UsesSystemDisk(installed) || !options_.disks->ListAttachedDisks().empty();
 }
 
 Task<Result<>> NextMapSaver::SaveMap(const ClusterMap& installed, ClusterMap next) {
-  const auto progress = std::make_shared<Progress>();
+  const auto progress = std::make_shared<Progress>(next.epoch);
   bool has_data_disk = false;
-  for (const auto& snapshot : std::exchange(snapshots_, {})) snapshot->is_unusable = true;
+  for (const auto& snapshot : std::exchange(snapshots_, {})) snapshot->is_replaced = true;
   saved_deltas_ = {};
   saved_epoch_ = next.epoch;
-  if (auto disks = options_.disks->ListMapDisks(); !disks.empty()) {
+  if (auto disks = options_.disks->ListAttachedDisks(); !disks.empty()) {
     has_data_disk = true;
     progress->running_count = disks.size();
     const Buffer contents = CompressBuffer(EncodeSnapshot(next));
@@ -76,11 +77,11 @@ Task<Result<>> NextMapSaver::SaveMap(const ClusterMap& installed, ClusterMap nex
 bool NextMapSaver::CanSaveDeltas(const ClusterMap& installed,
                                  const std::vector<Buffer>& deltas) const {
   const auto has_snapshot = [](const auto& disk, const auto& snapshot) {
-    return snapshot->disk.lock() == disk && !snapshot->is_unusable;
+    return snapshot->disk.lock() == disk && !snapshot->has_failed;
   };
   return installed.epoch == saved_epoch_ && SumSizes(saved_deltas_.deltas) < kMaxSavedDeltaBytes &&
          SumSizes(deltas) < kMaxBlockSize / 2 && !UsesSystemDisk(installed) &&
-         std::ranges::equal(options_.disks->ListMapDisks(), snapshots_, has_snapshot);
+         std::ranges::equal(options_.disks->ListAttachedDisks(), snapshots_, has_snapshot);
 }
 
 Task<> NextMapSaver::SaveDeltas(const std::vector<Buffer>& deltas, Epoch epoch, uint64_t tick) {
@@ -88,7 +89,7 @@ Task<> NextMapSaver::SaveDeltas(const std::vector<Buffer>& deltas, Epoch epoch, 
   saved_deltas_.tick = tick;
   saved_epoch_ = epoch;
   const Buffer contents = EncodeTagged(saved_deltas_);
-  const auto progress = std::make_shared<Progress>(snapshots_.size());
+  const auto progress = std::make_shared<Progress>(epoch, snapshots_.size());
   for (const auto& snapshot : snapshots_) {
     scope_.Spawn(SaveOnDataDisk(snapshot, contents, /*is_deltas=*/true, progress));
   }
@@ -101,21 +102,30 @@ Task<> NextMapSaver::WaitForSaves(const Progress& progress) {
   while (progress.running_count > 0 && loop.GetTime() < deadline) {
     co_await save_finished_.WaitUntil(deadline);
   }
+  if (progress.running_count == 0 || !IsRuleEnabled("write_waits_for_map_save")) co_return;
+  for (const auto& snapshot : snapshots_) {
+    if (const auto disk = snapshot->disk.lock(); disk && options_.disks->IsAttached(*disk)) {
+      disk->map_save_progress->RecordUse(progress.epoch);
+    }
+  }
 }
 
 Task<> NextMapSaver::SaveOnDataDisk(std::shared_ptr<DiskSnapshot> snapshot, Buffer contents,
                                     bool is_deltas, std::shared_ptr<Progress> progress) {
   // Until the snapshot is durable, the disk needs the deltas of its predecessor.
   if (is_deltas) co_await snapshot->save_ended.Wait();
-  if (const auto disk = snapshot->disk.lock(); disk && !snapshot->is_unusable) {
+  // The end of a later snapshot's save stands for that of this one.
+  const auto disk = snapshot->is_replaced ? nullptr : snapshot->disk.lock();
+  if (disk && !snapshot->has_failed) {
     const std::optional<Result<>> result = co_await RunUntil(
         is_deltas ? disk->SaveMapDeltas(std::move(contents)) : disk->SaveMap(std::move(contents)),
-        WaitUntilStalled(*disk));
+        options_.disks->WaitUntilDetached(*disk));
     if (result && !*result) {
       Log(LogLevel::kWarning, "cannot save the map on a data disk: {}", result->error().message);
     }
-    (result && *result ? progress->is_on_data_disk : snapshot->is_unusable) = true;
+    (result && *result ? progress->is_on_data_disk : snapshot->has_failed) = true;
   }
+  if (disk) disk->map_save_progress->RecordSaveEnd(progress->epoch);
   snapshot->save_ended.Set();
   --progress->running_count;
   save_finished_.NotifyAll();

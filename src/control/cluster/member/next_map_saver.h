@@ -17,7 +17,8 @@ class NextMapSaver {
 
   // Whether the node has a disk on which to save the successors of `installed`.
   bool IsSaveNeeded(const ClusterMap& installed) const;
-  // Returns once the node may use `next`. The saves on slower disks continue in the background.
+  // Returns once the node may use `next`. The saves on slower disks continue in the background,
+  // and those disks acknowledge no write meanwhile.
   Task<Result<>> SaveMap(const ClusterMap& installed, ClusterMap next);
   // Whether SaveDeltas may replace SaveMap. Its cost does not depend on the size of the map.
   bool CanSaveDeltas(const ClusterMap& installed, const std::vector<Buffer>& deltas) const;
@@ -26,6 +27,7 @@ class NextMapSaver {
 
  private:
   struct Progress {
+    Epoch epoch = 0;
     size_t running_count = 0;
     bool is_on_data_disk = false;
     std::optional<Result<>> system_disk_result;
@@ -35,7 +37,8 @@ class NextMapSaver {
   struct DiskSnapshot {
     std::weak_ptr<LocalDisk> disk;
     Event save_ended;
-    bool is_unusable = false;  // Its save has failed, or a later snapshot is replacing it.
+    bool has_failed = false;
+    bool is_replaced = false;
   };
 
   bool UsesSystemDisk(const ClusterMap& installed) const;
