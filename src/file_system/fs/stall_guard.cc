@@ -12,6 +12,9 @@ constexpr Duration kForcedStallTimeout = 100us;
 constexpr int kMaxDoublingCount = 24;
 // A log whose groups are available has usually been replayed by then.
 constexpr Duration kReplayTimeout = 2s;
+// Added to the timeout while no block is blocked. A lock's holder may be waiting for disk space,
+// which only a removal that needs the pinned directory can free.
+constexpr Duration kUnblockedTimeout = 1min;
 
 }  // namespace
 
@@ -75,18 +78,19 @@ Task<> StallGuard::InterruptStalledWaits() {
   int64_t& stall_count = loop.GetMetrics().GetValue("fs_stalled_waits_total");
   for (Duration interval = timeout_ / 2;;) {
     if (waits_.empty() || !MayHaveBlockedBlocks()) {
-      co_await changed_.Wait();
+      co_await changed_.WaitUntil(loop.GetTime() + kUnblockedTimeout);
       interval = timeout_ / 2;
     }
     co_await Sleep(interval);
     interval = std::min(2 * interval, kStallTimeout / 2);  // Only a forced one grows.
     const TimePoint now = loop.GetTime();
-    if ((now < blocked_time_ && !is_forced_) || !IsRuleEnabled("stall_holds_no_pin")) continue;
+    if (!IsRuleEnabled("stall_holds_no_pin")) continue;
+    const TimePoint cutoff = now >= blocked_time_ || is_forced_ ? now : now - kUnblockedTimeout;
     // An interruption also destroys the waits that are nested in that one.
     IntrusiveList<Interruptible> stalled_waits;
     for (auto next = waits_.begin(); next != waits_.end();) {
       const auto wait = next++;
-      if (wait->deadline <= now) stalled_waits.splice(stalled_waits.end(), waits_, wait);
+      if (wait->deadline <= cutoff) stalled_waits.splice(stalled_waits.end(), waits_, wait);
     }
     for (; !stalled_waits.empty(); ++stall_count) stalled_waits.front().Interrupt();
   }

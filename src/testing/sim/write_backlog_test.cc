@@ -1,5 +1,6 @@
 // The write buffers hold only what the disks can store within the 5 s after a write.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/fault_test_fixture.h"
 
@@ -44,6 +45,36 @@ TEST(WriteBacklogTest, WritesAreDurableWithinFiveSecondsOnSlowDisks) {
     ASSERT_TRUE(farm.Call(0, &PathClient::ReadFile, fmt::format("/{}", index)) == contents)
         << "index=" << index;
   }
+}
+
+// Kills the writer 5 s after its last write, and returns how many files lack their contents.
+size_t CountLostFiles(FaultTestFarm& farm, const std::string& contents) {
+  farm.RunFor(5s);
+  farm.KillNode(kWriter, /*is_power_loss=*/true);
+  SetDiskRate(farm, 0);
+  size_t lost_count = 0;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    lost_count += farm.TryCall(0, &PathClient::ReadFile, fmt::format("/{}", index)) != contents;
+  }
+  return lost_count;
+}
+
+TEST(WriteBacklogTest, LimitFollowsVerySlowDisks) {
+  FaultTestFarm farm(MakeOptionsWithLargeBuffers());
+  const std::string contents = GenerateBytes(1, kMiB / 2);
+  SetDiskRate(farm, 2 * kMiB);
+  WriteOpenFiles(farm, contents);
+  EXPECT_EQ(CountLostFiles(farm, contents), 0);
+}
+
+// An expected failure: the node has accepted all writes before any commit has shown the rate.
+TEST(WriteBacklogTest, FirstBurstOnVerySlowDisksIsDurableWithinFiveSeconds) {
+  FaultTestFarm farm(MakeOptionsWithLargeBuffers());
+  const std::string contents = GenerateBytes(1, 160 * kKiB);
+  SetDiskRate(farm, 2 * kMiB);
+  WriteOpenFiles(farm, contents);
+  const size_t lost_count = CountLostFiles(farm, contents);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 TEST(WriteBacklogTest, WritersGetTheBandwidthOfFastDisks) {

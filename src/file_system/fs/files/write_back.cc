@@ -224,7 +224,6 @@ Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
     if (result) co_return session_.lost_writes.RemoveIdleBufferMark(cached);
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
     if (!file || !file->buffer.HasUncommittedData()) co_return;
-    if (session_.space.HasDiskSpaceTimedOut()) co_return FailFile(*file, result.error());
     std::ignore = co_await CleanFileDuringRelease(session_, cached);  // The cleaner reports damage.
   }
 }
@@ -392,6 +391,7 @@ void WriteBack::UpdateUsage(OpenFile& file) {
   usage_.queued_bytes += file.usage.queued_bytes - previous.queued_bytes;
   usage_.disk_bytes += file.usage.disk_bytes - previous.disk_bytes;
   buffered_bytes_metric_ = static_cast<int64_t>(usage_.memory_bytes);
+  backlog_limit_.RecordBufferedBytes(usage_.memory_bytes, session_.loop.GetTime());
 
   // A falling limit leaves the last eighth to small files while the buffered data drains.
   const size_t draining_bytes =

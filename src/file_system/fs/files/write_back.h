@@ -69,8 +69,7 @@ class WriteBack {
   // UploadScope::kAll, it may fill the disks completely. After ENOSPC the file keeps its buffer,
   // unless it is unlinked and SpaceManager::HasDiskSpaceTimedOut.
   Task<Result<>> Commit(CachedInode& cached, UploadScope scope = UploadScope::kAll);
-  // Leaves no uncommitted data. Its wait for space blocks a peer's removal of the file, so it ends
-  // once SpaceManager::HasDiskSpaceTimedOut.
+  // Leaves no uncommitted data. The peers' calls on the file wait for disk space with it.
   Task<> CommitBeforeLockRelease(CachedInode& cached);
   // Returns when the file and the writes to it so far are durable on two machines. A caller that
   // has pinned X passes the inode as `pinned`, which leaves out RestoreNameRedundancy and the
