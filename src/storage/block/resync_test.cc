@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "block_testing/block_scenario.h"
@@ -187,6 +188,22 @@ TEST(ResyncTest, OldReplicaAndSubstituteMergeAfterLossOfOnlyCompleteReplica) {
   EXPECT_EQ(cluster.ReadText(10), "degraded");
   EXPECT_EQ(cluster.ReadText(9), "");
   ExpectStoredData(cluster, 0, 9);
+}
+
+// An expected failure: nothing proves that the returning disk is no old copy.
+TEST(ResyncTest, FirstReplicaSufficesIfSecondFailsBeforeCopyOfRecentWrites) {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  WriteData(cluster, 10);
+  cluster.GetHooks(cluster.GetSecondIndex()).before_listing = [](BlockRange) -> Task<> {
+    co_await Sleep(1h);
+  };
+  cluster.KillAndFence(0);
+  cluster.KillAndFence(cluster.GetSecondIndex());
+  cluster.Start(0);
+  cluster.GetSimulator().RunFor(2min);
+  const bool is_writable = cluster.GetLatestMap().IsWritable(cluster.GetGroup());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_writable), "is_writable");
 }
 
 TEST(ResyncTest, BackfillSurvivesLossOfBothOriginalReplicas) {

@@ -1,4 +1,6 @@
 // The journal of format 4, which acknowledges a batch without data pages after one flush.
+#include <gtest/gtest-spi.h>
+
 #include "store/stamped_frame.h"
 #include "store/store_test_fixture.h"
 #include "store/superblock.h"
@@ -157,6 +159,17 @@ TEST_F(StampedBatchTest, ErasedLastBatchResetsWriteCounter) {
     image_ = disk_->CopyImage();
     EXPECT_EQ(GetOutcome(), "lost");
   }
+}
+
+// An expected failure: no write waits for the marker that shows the batch to be complete.
+TEST_F(StampedBatchTest, ErasedLastBatchBeforeItsMarkerResetsWriteCounter) {
+  WriteLastBatch();
+  machine_.LosePower();
+  disk_->RestoreImage(image_);
+  OverwriteBytes(0, kFramePageCount * kPageSize, '\0');
+  image_ = disk_->CopyImage();
+  const std::string outcome = GetOutcome();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "lost"), "outcome");
 }
 
 TEST_F(StampedBatchTest, ErasedBatchBeforeLastOneResetsWriteCounter) {

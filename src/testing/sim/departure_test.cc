@@ -1,4 +1,5 @@
 // Concurrent stops, restarts and maintenance. Nodes 0 to 2 are the controllers.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/safety_rules.h"
@@ -116,6 +117,16 @@ TEST(DepartureTest, KeepsMajorityOfDisklessControllers) {
   EXPECT_FALSE(farm.RequestDeparture(1, kStop));
   EXPECT_FALSE(farm.BeginMaintenance(1));
   EXPECT_TRUE(farm.RequestDeparture(1, kSignal));
+}
+
+// An expected failure: the two other controllers count as voting for about 8 s.
+TEST(DepartureTest, KeepsThirdControllerJustAfterLinkBetweenOthersHasBroken) {
+  DepartureFarm farm({.node_count = 6, .disk_sizes = {{0, {}}, {1, {}}, {2, {}}}});
+  const size_t third = farm.FindActiveController().value();
+  farm.GetSimulator().Partition(farm.GetMachine((third + 1) % 3), farm.GetMachine((third + 2) % 3));
+  farm.GetSimulator().RunFor(1s);
+  const bool is_granted = farm.RequestDeparture(third, kRestart);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_granted), "is_granted");
 }
 
 TEST(DepartureTest, OnlyRestartMayLeaveOneFailureDomain) {

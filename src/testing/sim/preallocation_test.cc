@@ -1,4 +1,6 @@
 // The space of fallocate(2), and overwrites on a full cluster.
+#include <gtest/gtest-spi.h>
+
 #include "sim/small_farm.h"
 
 namespace wutong::sim {
@@ -155,6 +157,22 @@ TEST(PreallocationTest, SpaceOutlastsARepairThatFillsTheDisks) {
   farm.FillFile(0, "/fill");
   farm.RunFor(20min);
   ExpectOverwriteIsStored(farm, 1, handle, kSize);
+}
+
+// An expected failure: each overwrite needs a second block until the first is freed.
+TEST(PreallocationTest, SpaceOutlastsSubstitutesThatFillUp) {
+  constexpr uint64_t kSize = 60 * kMiB;
+  SmallFarm farm;
+  const fs::HandleId handle = PreallocateFile(farm, 1, kSize);
+  farm.FillFile(0, "/fill");
+  farm.RunFor(10s);
+  farm.KillAndRecover(2, 0);
+  Result<> result;
+  for (uint64_t offset = 0; result && offset < kSize; offset += kMiB) {
+    result = farm.TryCall(1, &PathClient::Write, handle, offset, std::string(kMiB, 'x'));
+  }
+  ASSERT_TRUE(result || GetErrno(result) == ENOSPC);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result), "result");
 }
 
 TEST(PreallocationTest, SpaceOutlastsLockEvictionAndTheRemovalOfOtherFiles) {
