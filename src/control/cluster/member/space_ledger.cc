@@ -1,8 +1,5 @@
 #include "cluster/member/space_ledger.h"
 
-#include <set>
-
-#include "base/safety_rules.h"
 #include "cluster/map/domain_numbering.h"
 #include "cluster/map/usable_bytes.h"
 
@@ -17,42 +14,6 @@ bool SpanTwoServingDomains(const std::vector<DiskAccount>& accounts) {
     first_domain = disk.domain;
   }
   return false;
-}
-
-// One storage node can form a quorum with controllers that have no disk. If it is rolled back and
-// they are lost, only another node's map shows that it has written together with a new storage
-// node. Its disks therefore wait until two storage nodes, or all controllers, have installed their
-// epoch.
-void WithholdUnwitnessedDisks(const ClusterMap& map, const PlacementInputs& inputs,
-                              std::vector<DiskAccount>& accounts) {
-  std::vector<NodeId> controllers;
-  for (const auto& [id, node] : map.nodes) {
-    if (node.is_controller) controllers.push_back(id);
-  }
-  const auto has_disk = [&map](NodeId node) { return map.HasDisk(node); };
-  if (map.groups.empty() || !inputs.get_installed_epoch ||
-      std::ranges::all_of(controllers, has_disk) || std::ranges::none_of(controllers, has_disk) ||
-      !IsRuleEnabled("new_disk_is_witnessed")) {
-    return;
-  }
-  std::vector<bool> is_used(accounts.size());
-  for (const GroupRecord& group : map.groups) {
-    for (const DiskId disk : group.assigned_disks) is_used[std::to_underlying(disk)] = true;
-    for (const DiskId disk : group.absent_disks) is_used[std::to_underlying(disk)] = true;
-    for (const Replica& replica : group.write_set) is_used[std::to_underlying(replica.disk)] = true;
-  }
-  std::set<NodeId> storage_nodes;
-  for (const auto& [id, disk] : map.disks) {
-    if (is_used[std::to_underlying(id)]) storage_nodes.insert(disk.node);
-  }
-  for (DiskAccount& account : accounts) {
-    if (!account.can_take_replica || storage_nodes.contains(account.node)) continue;
-    const auto is_witness = [&](NodeId node) {
-      return inputs.get_installed_epoch(node) >= map.disks.at(account.id).attach_epoch;
-    };
-    account.can_take_replica = std::ranges::all_of(controllers, is_witness) ||
-                               std::ranges::count_if(storage_nodes, is_witness) >= 2;
-  }
 }
 
 }  // namespace
@@ -90,7 +51,6 @@ SpaceLedger::SpaceLedger(const ClusterMap& map, const PlacementInputs& inputs)
       if (account.is_online) SetState(account, inputs, /*is_in_maintenance=*/false);
     }
   }
-  WithholdUnwitnessedDisks(map, inputs, accounts_);
   for (size_t id = 0; id < map.groups.size(); ++id) {
     const GroupRecord& group = map.groups[id];
     used_bytes_ += GetGroupBytes(id);
