@@ -5,11 +5,12 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import is_waiting_for_reply, wait_until
 
 # Writes to an open file; then, after a line of input, runs the statement in argv[2].
 CALLER_SOURCE = """
@@ -53,6 +54,22 @@ def test_stalled_caller_can_be_killed(cluster, statement, fatal_signal):
         assert caller.wait(20) == -fatal_signal
     path = cluster.mounts[1] / str(caller.pid)
     wait_until(lambda: path.exists() and path.read_bytes() == b"frame")
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
+                   reason="the watchdog does not look for killed callers")
+def test_caller_can_be_killed_while_its_node_is_down(create_cluster):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    caller = start_caller(cluster.mounts[0], "os.mkdir('shot')")
+    cluster.kill_nodes(0)
+    try:
+        caller.stdin.write(b"\n")
+        wait_until(lambda: is_waiting_for_reply(caller.pid))
+        time.sleep(0.5)  # The kernel withdraws a request that the watchdog has not read yet.
+        caller.kill()
+        caller.wait(2)
+    finally:
+        cluster.launch_nodes(0)
 
 
 def test_handled_signal_does_not_fail_stalled_call(cluster):

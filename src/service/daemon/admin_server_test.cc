@@ -1,8 +1,10 @@
 #include "daemon/admin_server.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <pthread.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <numeric>
@@ -115,6 +117,31 @@ TEST_F(AdminServerTest, StalledCallsBlockNoOtherCallAndEndWithTheirClient) {
   }
   stalled_calls.Close();
   EXPECT_TRUE(loop.RunTask(RunWithTimeout(WaitForCount(stalled_count, 0), 1min)));
+}
+
+// An expected failure: each call has its own connection, so their number is limited.
+TEST_F(AdminServerTest, MaxStalledCallsBlockNoOtherCall) {
+  rlimit descriptor_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &descriptor_limit), 0);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &descriptor_limit), 0);
+  int stalled_count = 0;
+  real_runtime::RealEventLoop loop;
+  const AdminCommands commands{
+      {"read",
+       {.handler = std::bind_front(StallIfAsked, std::ref(stalled_count)), .may_stall = true}}};
+  const auto server = AdminServer::Start(loop, directory_, commands).value();
+  AsyncAdminClient client(directory_);
+  TaskScope stalled_calls(loop);
+  for (int index = 0; index < kMaxStalledCallCount; ++index) {
+    stalled_calls.Spawn(StartStalledCall(client));
+  }
+  ASSERT_TRUE(
+      loop.RunTask(RunWithTimeout(WaitForCount(stalled_count, kMaxStalledCallCount), 5min)));
+  const bool is_answered =
+      loop.RunTask(RunWithTimeout(client.CallCommand("read", monitor::Json::object()), 1s))
+          .has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
 }
 
 }  // namespace

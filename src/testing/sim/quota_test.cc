@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "fs/quotas/quota_rules.h"
 #include "fs/snapshots/snapshot_client.h"
@@ -248,6 +249,12 @@ TEST(QuotaTest, FileWithTooManyLinksToListStaysCounted) {
   farm.RunFor(kMaxLag);
   farm.Move("/show/links", "/links");
   EXPECT_EQ(farm.GetTotals("/show"), farm.Walk("/show"));
+
+  // An expected failure: the inode does not say whether this is its last link below the quota.
+  farm.Move("/show/2", "/2");
+  const Totals reported_totals = farm.GetTotals("/show");
+  const Totals expected_totals = farm.Walk("/show");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_totals, expected_totals), "reported_totals");
 }
 
 class QuotaLinkTest : public testing::TestWithParam<uint64_t> {};

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "block/block_disk.h"
 #include "cluster/protocol.h"
@@ -189,6 +190,20 @@ TEST(SnapshotTest, FileThatEntersAnExcludedDirectoryIsHeldOnlyByEarlierSnapshots
   farm.ExpectClean();
   farm.Delete(earlier);
   EXPECT_EQ(farm.CountDataBlocks(), 1);  // The pre-image of "/cache".
+}
+
+// An expected failure: an unlink does not know the directories of the file's other links.
+TEST(SnapshotTest, FileWhoseLastLinkIsInAnExcludedDirectoryHoldsNoSpace) {
+  SnapshotFarm farm;
+  farm.Call(1, &PathClient::MakeDirectory, "/cache");
+  ASSERT_TRUE(farm.Exclude("/cache"));
+  farm.WriteAt(1, "/file", fs::kPageSpan, MakeData(1));
+  farm.Call(1, &PathClient::Link, "/file", "/cache/file");
+  farm.Call(1, &PathClient::Unlink, "/file");
+  farm.Create();
+  farm.Call(1, &PathClient::Unlink, "/cache/file");
+  const uint64_t block_count = farm.CountDataBlocks();  // Expected: the pre-image of "/cache".
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(block_count, 1), "block_count");
 }
 
 TEST(SnapshotTest, FileThatLeavesAnExcludedDirectoryIsNotHeldByEarlierSnapshots) {
