@@ -160,6 +160,18 @@ def test_orphan_without_descriptor_changes_nothing(cluster, end_locks, script):
         assert not can_make_directory(shell, mount / "after")
 
 
+@pytest.mark.xfail(reason="only the access mode identifies a lock's descriptor in a later mount",
+                   raises=AssertionError, strict=True)
+def test_descriptor_beside_that_of_exited_holder_prevents_no_change(cluster):
+    mount = cluster.mounts[HOLDER_NODE]
+    (mount / "job.lock").touch()
+    with RemoteInterpreter(mount / "job.lock") as other:
+        with RemoteInterpreter(mount / "job.lock") as holder:
+            holder.evaluate_expression(LOCK)
+            remount_node(cluster)
+        assert other.evaluate_expression(f"os.mkdir('{mount}/new')") == "None"
+
+
 def test_orphan_in_session_of_holder_changes_nothing(cluster):
     mount = cluster.mounts[HOLDER_NODE]
     with subprocess.Popen(["sh", "-c", f"exec 9> job.lock 8<&0; {ORPHAN_BEFORE_GRANT}"], cwd=mount,
@@ -288,6 +300,21 @@ def test_fence_keeps_writes_without_lock_to_files_of_holder(cluster, operation):
         for name, writer in writers.items():
             writer.evaluate_expression("file.close()")  # Can fail if a commit preceded the fence.
             assert (cluster.mounts[0] / name).read_bytes() == b"record"
+
+
+def test_fence_drops_write_of_holder_to_file_that_another_process_has_written(cluster):
+    mount, peer_path = cluster.mounts[HOLDER_NODE], cluster.mounts[0] / "log"
+    with contextlib.ExitStack() as stack:
+        holder = start_writer(stack, mount, "log", LOCK)
+        other = stack.enter_context(RemoteInterpreter(mount / "log"))
+        assert other.evaluate_expression("file.write(b'other')") == "5"
+        assert holder.evaluate_expression("os.pwrite(output.fileno(), b' holder', 5)") == "7"
+        with cluster.keep_nodes_paused(HOLDER_NODE):
+            committed_bytes = peer_path.read_bytes()  # Waits for the fence.
+        cluster.wait_for_recovery()
+        other.evaluate_expression("file.close()")
+    assert committed_bytes.startswith(b"other")
+    assert peer_path.read_bytes() == committed_bytes
 
 
 def test_fence_keeps_mapped_stores_without_lock_until_peer_writes(cluster):

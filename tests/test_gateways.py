@@ -76,6 +76,9 @@ connection.write(handle, b"after", 6)
 connection.close(handle)
 """
 
+LOCK_QUEUE = ("fcntl.fcntl(locked := open('queue', 'r+b'), fcntl.F_OFD_SETLK,"
+              " struct.pack('hhqqi', fcntl.F_WRLCK, 0, 0, 0, 0)) and None")
+
 
 @pytest.fixture
 def gateway(cluster, local_directory):
@@ -143,6 +146,28 @@ def test_nfs_client_sees_changes_of_peer(cluster, gateway, version):
     verify_writer_continues(cluster, gateway, NFS_WRITER_SCRIPT, str(version))
 
 
+@pytest.mark.xfail(reason="no change of a peer invalidates Ganesha's caches", strict=True,
+                   raises=AssertionError)
+def test_nfs_client_sees_replaced_frame_with_default_caches(cluster, gateway):
+    gateway.run_command("sed", "-i", "/Attr_Expiration_Time/d; /Dir_Chunk/d",
+                        "/config/ganesha.conf")
+    start_ganesha(gateway, 3)
+    for content in ("old", "newer"):
+        publish_frame(cluster.mounts[1] / "frame", content)
+        result = gateway.run_command("nfs-cat", get_nfs_url(3, "/frame"), check=False)
+    assert result.stdout == "newer"
+
+
+@pytest.mark.xfail(reason="Ganesha keeps the dead mount", raises=AssertionError, strict=True)
+def test_nfs_client_continues_after_stop_and_start_of_node(cluster, gateway):
+    publish_frame(cluster.mounts[1] / "frame", "frame")
+    start_ganesha(gateway, 3)
+    cluster.stop_node(0)
+    cluster.start_node(0)
+    cluster.mounts[0].stat()
+    assert gateway.run_command("nfs-cat", get_nfs_url(3, "/frame"), check=False).stdout == "frame"
+
+
 @pytest.mark.parametrize("version", [3, 4])
 def test_peer_runs_program_that_nfs_client_has_saved(cluster, gateway, version):
     cluster.mounts[0].chmod(0o777)
@@ -201,6 +226,44 @@ def test_gateway_cannot_change_file_until_it_closes_its_lost_lock(create_cluster
         assert evaluate("locked.close()") in ("None", "EIO")
         wait_until(lambda: evaluate("os.pwrite(writer, b' work', 15)") == "5")
     assert (peer / "queue").read_bytes() == b"head peer local work"
+
+
+@pytest.mark.parametrize("end_lock", [fence_node, crash_node])
+def test_gateway_writes_under_new_lock_through_its_earlier_descriptor(create_cluster, end_lock):
+    """Ganesha keeps the descriptor of NFS 3 writes open for about a second."""
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    peer = cluster.mounts[1] / "queue"
+    peer.touch()
+    with imitate_ganesha(cluster.mounts[0]) as evaluate:
+        assert evaluate(LOCK_QUEUE) == "None"
+        assert evaluate("os.write(writer := os.open('queue', os.O_WRONLY), b'head'),"
+                        " os.fsync(writer)") == "(4, None)"
+        end_lock(cluster)
+        assert evaluate("locked.close()") == "EIO"
+        assert evaluate(LOCK_QUEUE) == "None"
+        assert evaluate("os.write(writer, b' work'), os.fsync(writer), os.close(writer),"
+                        " locked.close()") == "(5, None, None, None)"
+    assert peer.rename(peer.with_name("published")).read_bytes() == b"head work"
+
+
+@pytest.mark.parametrize("end_lock", [fence_node, crash_node])
+def test_gateway_publishes_no_file_whose_change_a_lost_lock_has_failed(create_cluster, end_lock):
+    """An NFS client reads a page before it changes a part of it."""
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    local, peer = cluster.mounts[:2]
+    calls = {"read": "os.pread(files['read'].fileno(), 4096, 0)",
+             "written": "os.write(os.open('written', os.O_WRONLY), b'x')",
+             "extended": "os.truncate('extended', 9)", "idle": "os.chmod('idle', 0o600)"}
+    with imitate_ganesha(local) as evaluate:
+        evaluate("(files := {})")
+        for name in calls:
+            (peer / name).write_bytes(b"head")
+            assert evaluate(LOCK_QUEUE.replace("queue", name)
+                            + f" or files.update({name}=locked)") == "None"
+        end_lock(cluster)
+        assert [evaluate(call) for call in calls.values()] == ["EIO"] * len(calls)
+    assert [name for name in calls if get_errno(os.rename, peer / name, peer / "frame") != errno.EIO
+            ] == ["idle"]
 
 
 @pytest.mark.xfail(reason="an NFS 3 READ names no lock", raises=AssertionError, strict=True)
@@ -314,6 +377,15 @@ def test_acknowledged_smb_write_survives_crash(create_cluster, local_directory):
     with contextlib.closing(Gateway(local_directory, cluster.mounts[0])) as gateway:
         start_samba(gateway)
         verify_writer_continues(cluster, gateway, SMB_WRITER_SCRIPT, interrupt=crash_node)
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_acknowledged_nfs_write_survives_crash(create_cluster, local_directory, version):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    with contextlib.closing(Gateway(local_directory, cluster.mounts[0])) as gateway:
+        start_ganesha(gateway, version)
+        verify_writer_continues(cluster, gateway, NFS_WRITER_SCRIPT, str(version),
+                                interrupt=crash_node)
 
 
 def test_smb_client_sees_changes_of_peer_and_gets_no_oplock(cluster, gateway):

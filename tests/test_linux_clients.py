@@ -91,6 +91,29 @@ def test_client_that_has_lost_its_lock_keeps_record_of_peer(cluster, evaluate, e
     assert path.read_bytes() == b"head"
 
 
+@pytest.mark.parametrize("end_lock", [fence_node, crash_node])
+def test_client_writes_as_soon_as_it_has_locked_again(cluster, evaluate, end_lock):
+    path = cluster.mounts[1] / "queue"
+    create_shared_file(path, b"")
+    lock = "fcntl.lockf(queue := os.open('queue', os.O_RDWR), fcntl.LOCK_EX)"
+    assert evaluate(f"{lock}, os.write(queue, b'head'), os.fsync(queue)") == "(None, 4, None)"
+    end_lock(cluster)
+    evaluate("os.close(queue)")
+    assert evaluate(f"{lock}, os.pwrite(queue, b' work', 4), os.close(queue)") == "(None, 5, None)"
+    assert path.rename(path.with_name("published")).read_bytes() == b"head work"
+
+
+@pytest.mark.parametrize("end_lock", [fence_node, crash_node])
+def test_client_that_has_lost_its_lock_publishes_no_partial_file(cluster, evaluate, end_lock):
+    create_shared_file(cluster.mounts[1] / "partial", b"head")
+    assert evaluate("fcntl.lockf(file := os.open('partial', os.O_RDWR), fcntl.LOCK_EX)") == "None"
+    end_lock(cluster)
+    for call in ("os.pwrite(file, b' tail', 4)", "os.close(file)"):
+        evaluate(call)
+    assert (evaluate("os.rename('partial', 'frame')") == "EIO"
+            or (cluster.mounts[1] / "frame").read_bytes() == b"head tail")
+
+
 def test_clients_save_many_files(cluster, start_client):
     clients = {protocol: start_client(protocol) for protocol in SAVED_FILE_COUNTS}
 

@@ -49,6 +49,12 @@ def start_sandbox(mount, script, propagation="slave", options=()):
         yield Path(f"/proc/{process.pid}")
 
 
+def start_node_with_slow_unmounts(cluster, trace_path=os.devnull):
+    return subprocess.Popen(["strace", "-D", "-f", "--seccomp-bpf", "-o", trace_path, "-e",
+                             "trace=umount2", "-e", "inject=umount2:delay_enter=200000", WUTONG,
+                             "local", "start", cluster.directory, "2"])
+
+
 def replace_mount(cluster, method):
     if method == "umount":
         run_wutong("umount", cluster.mounts[2])
@@ -180,6 +186,19 @@ def test_nested_mount_of_host_fails_after_crash_has_detached_it(cluster, tmp_pat
 
 
 @requires_root
+def test_watchdog_records_each_nested_mount(cluster):
+    record_path = cluster.get_node_directory(2) / "nested-mounts.own"
+    deadline = time.monotonic() + 60  # For all mounts.
+    with contextlib.ExitStack() as stack:
+        for name in (f"scratch.{index}" for index in range(20)):
+            (path := cluster.mounts[2] / name).mkdir()
+            run_command("mount", "-t", "tmpfs", "none", path)
+            stack.callback(run_command, "umount", path)
+            wait_until(lambda: record_path.exists() and name in record_path.read_text(),
+                       timeout=deadline - time.monotonic())
+
+
+@requires_root
 @pytest.mark.parametrize("method", ["stop", "umount"])
 @pytest.mark.parametrize("restriction", ['mount -o remount,bind,ro "$0"',
                                          'umount --lazy "$0"; mount -t tmpfs -o ro none "$0"',
@@ -229,10 +248,7 @@ def test_sandbox_that_starts_between_unmounts_stays_read_only(propagating_cluste
     # A remount fails if its mount has just been detached.
     script = 'until mount -ic -o remount,bind,ro none "$0"; do :; done'
     with contextlib.ExitStack() as stack:
-        start = stack.enter_context(subprocess.Popen(
-            ["strace", "-D", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=umount2",
-             "-e", "inject=umount2:delay_enter=200000", WUTONG, "local", "start",
-             cluster.directory, "2"]))
+        start = stack.enter_context(start_node_with_slow_unmounts(cluster))
         sandboxes = []
         while start.poll() is None:
             sandboxes.append(stack.enter_context(start_sandbox(mount, script)))
@@ -245,6 +261,39 @@ def test_sandbox_that_starts_between_unmounts_stays_read_only(propagating_cluste
         run_command("mount", "-t", "tmpfs", "propagated", mount / "local")
         stack.callback(run_command, "umount", mount / "local")
         assert " propagated " in (sandboxes[0] / "mountinfo").read_text()
+
+
+@requires_root
+@pytest.mark.skipif(KERNEL_VERSION < (6, 5), reason="an earlier kernel keeps the dead mount")
+@pytest.mark.xfail(reason="no call reads that flag of a detached dead mount", strict=True,
+                   raises=AssertionError)
+def test_sandbox_keeps_noexec_that_it_adds_as_node_mounts(propagating_cluster, tmp_path):
+    """strace delays the unmount of the dead mount, and the sandbox adds the flag meanwhile."""
+    cluster = propagating_cluster
+    mount = cluster.mounts[2]
+    cluster.stop_node(2)
+    (trace_path := tmp_path / "trace").touch()
+    with (start_sandbox(mount, "true") as sandbox,
+          start_node_with_slow_unmounts(cluster, trace_path) as start):
+        wait_until(lambda: "MNT_DETACH" in trace_path.read_text(), interval=0.005)
+        subprocess.run(["nsenter", "--target", sandbox.name, "--mount", "mount", "-ic", "-o",
+                        "remount,bind,noexec", "none", mount], timeout=60)
+        is_late = "DELAYED" in trace_path.read_text().partition("MNT_DETACH")[2]
+        start.wait()
+        wait_until(lambda: cluster.is_node_ready(2))
+        if is_late:
+            pytest.skip("the unmount has preceded the remount")
+        assert os.statvfs(f"{sandbox}/root{mount}").f_flag & os.ST_NOEXEC
+
+
+@requires_root
+@pytest.mark.xfail(reason="RENAME_WHITEOUT is not implemented", strict=True, raises=AssertionError)
+def test_overlay_has_upper_directory_on_mount(cluster, tmp_path):
+    upper, work = (cluster.mounts[2] / name for name in ("upper", "work"))
+    for directory in (upper, work):
+        directory.mkdir()
+    run_command("unshare", "--mount", "mount", "-t", "overlay", "-o",
+                f"lowerdir={tmp_path},upperdir={upper},workdir={work}", "none", tmp_path)
 
 
 READ_ONLY_THREAD = """

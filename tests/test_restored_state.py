@@ -374,6 +374,21 @@ def test_sendfile_does_not_end_at_old_size_during_fence(cluster):
         assert is_waiting_for_reply(reader.process.pid)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a peer treats a restart that is silent for 5 s as failed")
+def test_sendfile_does_not_end_at_old_size_during_silent_restart(cluster, local_directory):
+    peer, _, local = (mount / "log" for mount in cluster.mounts)
+    peer.write_bytes(b"old")
+    with (RemoteInterpreter(local, "rb") as reader, RemoteInterpreter(peer, "ab") as writer,
+          keep_node_between_programs(cluster, local_directory)):
+        writer.send_expression("file.write(b'more'), file.close()")
+        writer.read_result()
+        reader.send_expression(COPY_APPENDED_BYTES)
+        wait_until(lambda: is_waiting_for_reply(reader.process.pid)
+                   or select.select([reader.process.stdout], [], [], 0)[0])
+        assert is_waiting_for_reply(reader.process.pid)
+
+
 @pytest.mark.xfail(strict=True, reason="refusing the write-back would drop accepted stores")
 def test_mapped_store_does_not_change_program_that_started_during_fence(cluster):
     peer, _, local = (mount / "renderer" for mount in cluster.mounts)

@@ -1,5 +1,6 @@
 """No node changes the file of a program that another node runs."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -55,6 +56,21 @@ def test_writer_of_executable_file_survives_fence_after_unlock(cluster):
         with cluster.keep_nodes_paused(2):
             wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
         assert writer.evaluate_expression("file.write(b'row'), file.close()") == "(3, None)"
+
+
+def test_buffered_write_does_not_change_program_that_started_during_fence(cluster):
+    peer, _, local = (mount / "renderer" for mount in cluster.mounts)
+    shutil.copy("/bin/cat", peer)
+    with RemoteInterpreter(local) as writer, contextlib.ExitStack() as stack:
+        assert writer.evaluate_expression("file.seek(0, os.SEEK_END) and file.write(b'new')") == "3"
+        with cluster.keep_nodes_paused(2):
+            contents = peer.read_bytes()  # Waits for the fence.
+            result = get_errno(
+                lambda: stack.enter_context(subprocess.Popen([peer], stdin=subprocess.PIPE)))
+        assert writer.evaluate_expression("file.close()") == "None"
+        assert result == errno.ETXTBSY or peer.read_bytes() == contents
+    assert peer.read_bytes().endswith(b"new")
+    run_command(peer, "/dev/null")
 
 
 @pytest.mark.parametrize("chmod_node", [0, 1, 2])

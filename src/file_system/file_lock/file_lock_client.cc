@@ -47,6 +47,7 @@ Task<Result<>> FileLockClient::SetLock(BlockNumber inode, FileLock request, Even
   const bool is_blocking = interrupt != nullptr && !request.range.excludes_other_nodes;
   std::set<Incarnation> confirmed_holders;
   for (;;) {
+    if (WeakensLock(locks->held, request)) co_await callbacks_.prepare_unlock(inode);
     const std::optional<Incarnation> holder =
         CO_TRY(co_await TrySetLock(*locks, request, is_blocking, is_abandoned));
     if (!holder) co_return {};
@@ -89,6 +90,9 @@ Task<> FileLockClient::ReleaseLocks(BlockNumber inode,
              return !is_released(lock) || lock.range.first == kWriterLockOffset;
            });
   };
+  if (std::ranges::any_of(locks->held, is_released) && !ends_only_registration()) {
+    co_await callbacks_.prepare_unlock(inode);
+  }
   // The flush can wait for a release of the inode's lock, which needs the mutex to register the
   // file's other writers.
   const bool is_flushed = ends_only_registration();

@@ -37,7 +37,9 @@ struct SavedLocks {
 class FileLockClient {
  public:
   struct Callbacks {
-    // Runs before a lock on that inode is released or downgraded.
+    // Both run, in this order, before a lock on that inode is released or downgraded. Only the
+    // second blocks the inode's other calls, so the first may wait for their callers.
+    std::function<Task<>(BlockNumber)> prepare_unlock;
     std::function<Task<>(BlockNumber)> flush_file;
     // True if the handle was closed before the call. ReleaseLocks must then follow by itself.
     std::function<Task<bool>(uint64_t)> is_handle_closed;

@@ -225,8 +225,8 @@ class KernelCache {
   // report it. FileSystem::ReleaseFileLocks then follows. Only for a handle that holds a file lock.
   virtual Task<bool> IsHandleClosed(HandleId /*handle*/) { co_return false; }
 
-  // A file lock on `inode` is about to be released or downgraded. Waits for a bounded time while
-  // the node keeps its lease, and may be cancelled.
+  // A file lock on `inode` is about to be released or downgraded. Waits without a timeout for the
+  // writes that it may have guarded, and may be cancelled.
   virtual Task<> PrepareUnlock(InodeNumber /*inode*/) { co_return; }
 
   // A peer may be about to remove a name of `inode`, which is a directory or a small file. Waits

@@ -29,6 +29,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
       lock::CreateLockClient(membership, *this, {options_.memory_budget_bytes / kBytesPerLock});
   file_lock_master_.emplace(membership);
   file_locks_.emplace(membership, file_lock::FileLockClient::Callbacks{
+                                      std::bind_front(&SessionRunner::PrepareUnlock, this),
                                       std::bind_front(&SessionRunner::FlushBeforeUnlock, this),
                                       std::bind_front(&SessionRunner::IsHandleClosed, this)});
   session_ = std::make_unique<Session>(membership, blocks, local_server, log, *locks_, *file_locks_,
@@ -200,9 +201,12 @@ Task<> SessionRunner::ReleaseIdleLocks() {
   });
 }
 
+Task<> SessionRunner::PrepareUnlock(InodeNumber inode) {
+  if (kernel_cache_ != nullptr) co_await kernel_cache_->PrepareUnlock(inode);
+}
+
 // Otherwise a fence could drop or delay writes that the next holder of the lock expects to read.
 Task<> SessionRunner::FlushBeforeUnlock(InodeNumber inode) {
-  if (kernel_cache_ != nullptr) co_await kernel_cache_->PrepareUnlock(inode);
   const std::shared_ptr<OpenFile> file = open_files_.FindFile(inode);
   // A failure has been logged, and has failed the file's handles.
   if (file && file->NeedsFlush()) std::ignore = co_await session_->write_back.Flush(*file);

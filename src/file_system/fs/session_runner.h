@@ -108,6 +108,7 @@ class SessionRunner : private lock::LockOwner {
   Task<> ReclaimSavedFiles(Incarnation incarnation);
   Task<> MarkFormerHolderFiles();
   Task<> ReleaseIdleLocks();
+  Task<> PrepareUnlock(InodeNumber inode);
   Task<> FlushBeforeUnlock(InodeNumber inode);
   Task<bool> IsHandleClosed(HandleId handle);
 

@@ -94,6 +94,17 @@ std::optional<fs::HandleId> FindWrittenHandle(const Request& request) {
   return std::nullopt;
 }
 
+// Whether `request` can be part of a change of a file's contents. An NFS client reads a page before
+// it changes a part of it, and a cached read starts with a GETATTR.
+bool MayBePartOfWrite(const Request& request) {
+  const uint32_t opcode = request.header.opcode;
+  if (opcode == FUSE_SETATTR) {
+    return (auto(request.arguments).ReadStruct<fuse_setattr_in>().valid & FATTR_SIZE) != 0;
+  }
+  return opcode == FUSE_READ || opcode == FUSE_GETATTR || opcode == FUSE_WRITE ||
+         opcode == FUSE_FALLOCATE;
+}
+
 // Whether `request` adds a name, and fails if that exists.
 bool IsExclusiveCreation(const Request& request) {
   const uint32_t opcode = request.header.opcode;
@@ -352,6 +363,7 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
   if (written_handle) {
     writer_id = writers.BeginChange(request.inode, *written_handle, request.call->thread_id);
   }
+  const bool may_be_part_of_write = MayBePartOfWrite(request);
   const bool is_exclusive_creation = IsExclusiveCreation(request);
   std::optional<fs::HandleId> closed_handle;
   if (opcode == FUSE_RELEASE) {
@@ -365,6 +377,9 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
   const Result<> result = co_await StartHandler(request);
   handle_change_count_ -= changes_handles;
   if (writer_id) writers.EndChange(request.inode, *writer_id, result && opcode == FUSE_WRITE);
+  if (!result && GetPosixErrno(result.error()) == EIO && may_be_part_of_write) {
+    co_await former_holders.RecordRefusedGatewayWrite(request.call->thread_id, request.inode);
+  }
   if (result && is_exclusive_creation) {
     holders_.GetNames().RecordExclusiveName(request, request.inode, request.changed_keys.at(0).name,
                                             request.named_inode);
@@ -431,7 +446,7 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
     case FUSE_READ:
       return files_.HandleRead(request);
     case FUSE_WRITE:
-      return files_.HandleWrite(request);
+      return files_.HandleWrite(request, holders_);
     case FUSE_FALLOCATE:
       return files_.HandleAllocate(request);
     case FUSE_LSEEK:

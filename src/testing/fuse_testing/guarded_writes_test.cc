@@ -1,4 +1,4 @@
-// What the release of a lock waits for, and what it leaves for a fence to drop.
+// What the release of a lock waits for.
 #include "fuse/file_locks/guarded_writes.h"
 
 #include <fcntl.h>
@@ -22,7 +22,7 @@ struct MountParts {
   HandlerContext context;
   HandleTable handles{context};
   GuardedWrites writes{context, handles.GetWriters()};
-  LockNames names{context, handles.GetWriters(), writes};
+  LockNames names{context, writes};
 };
 
 class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
@@ -58,8 +58,7 @@ class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
   Duration RemoveName(const std::string& name) {
     const TimePoint start_time = GetTime();
     RunTask(kMountedNode,
-            parts_.names.AppendBeforeRemoval(
-                {.directory = fs::kRootInode, .names = {name}, .thread_id = kRemoverId}));
+            parts_.names.AppendBeforeRemoval({.directory = fs::kRootInode, .names = {name}}));
     const Duration delay = GetTime() - start_time;
     Call(kMountedNode, &PathClient::WriteFile, "/removal", "");
     return delay;
@@ -67,8 +66,8 @@ class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
   std::vector<fs::InodeNumber> ListUncommittedFiles() {
     return GetFileSystem(kMountedNode).ListChangedFiles(TimePoint());
   }
-  GuardedWrites::PendingCommits CommitWrites(TimePoint grant_time) {
-    return RunTask(kMountedNode, GetWrites().CommitFiles(GetWrites().ListChangedFiles(grant_time)));
+  void TryCommitWrites(TimePoint grant_time) {
+    RunTask(kMountedNode, GetWrites().TryCommitFiles(GetWrites().ListChangedFiles(grant_time)));
   }
   Task<> EndIsolationAfter(Duration delay) {
     co_await Sleep(delay);
@@ -86,25 +85,21 @@ TEST_F(GuardedWritesTest, CommitsOnlyFilesWrittenSinceGrant) {
   RunFor(1ms);
   const TimePoint grant_time = GetTime();
   WriteOpenFile("guarded");
-  EXPECT_TRUE(CommitWrites(grant_time).empty());
+  TryCommitWrites(grant_time);
   EXPECT_EQ(GetFileSystem(kMountedNode).ListChangedFiles(TimePoint()), std::vector{earlier_inode});
 }
 
-TEST_F(GuardedWritesTest, ListsStalledCommitOnlyFromReleaseUntilItsEnd) {
+TEST_F(GuardedWritesTest, AttemptsShareTimeoutOfStalledCommit) {
   const TimePoint grant_time = GetTime();
   const fs::InodeNumber inode = WriteOpenFile("guarded");
   SetIsolated(kMountedNode, true);
   const TimePoint start_time = GetTime();
-  const GuardedWrites::PendingCommits commits = CommitWrites(grant_time);
-  EXPECT_TRUE(commits.contains(inode));
-  EXPECT_EQ(CommitWrites(grant_time).size(), 1);
+  TryCommitWrites(grant_time);
+  TryCommitWrites(grant_time);
   EXPECT_LT(GetTime() - start_time, 1100ms);
-  EXPECT_TRUE(GetWrites().ListReleasedFiles().empty());
-
-  GetWrites().RecordRelease(commits);
-  EXPECT_EQ(GetWrites().ListReleasedFiles(), std::set{inode});
+  EXPECT_EQ(ListUncommittedFiles(), std::vector{inode});
   SetIsolated(kMountedNode, false);
-  EXPECT_TRUE(WaitUntil([&] { return GetWrites().ListReleasedFiles().empty(); }));
+  EXPECT_TRUE(WaitUntil([&] { return ListUncommittedFiles().empty(); }));
 }
 
 TEST_F(GuardedWritesTest, RemovalCommitsFilesOfEveryProcess) {

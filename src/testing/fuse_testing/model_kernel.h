@@ -70,6 +70,8 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   Semaphore& GetRenameLock() { return rename_lock_; }
   // From now on, every step takes the same short time.
   void DisableDelaysAndEvictions() { is_quiet_ = true; }
+  // WriteBackPages then waits, as for the holder of a lease on its file.
+  void SetWriteBacksStalled(bool is_stalled) { are_write_backs_stalled_ = is_stalled; }
   Thread& AddThread(uint32_t uid);
   void AddWorkingDirectory(FuseNodeId node) { working_directories_.insert(node); }
 
@@ -125,7 +127,10 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   void AddMappableHandle(FuseNodeId /*node*/) override {}
   void RemoveMappableHandle(FuseNodeId /*node*/) override {}
   Task<> PrepareWriteBack(FuseNodeId /*node*/) override { co_return; }
-  Task<bool> WriteBackPages(FuseNodeId /*node*/, bool /*locks_inode*/) override { co_return false; }
+  Task<bool> WriteBackPages(FuseNodeId /*node*/, bool /*locks_inode*/) override {
+    while (are_write_backs_stalled_) co_await Sleep(1ms);
+    co_return false;
+  }
   bool IsWriteBackThread(uint32_t /*pid*/) const override { return false; }
   Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) override;
   Task<std::optional<fs::InodeStatus>> RefreshAttributes(RefreshTarget target) override;
@@ -237,6 +242,7 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   KernelFeatures features_;
   std::function<void(DeviceMessage)> receiver_;
   bool is_quiet_ = false;
+  bool are_write_backs_stalled_ = false;
   uint64_t version_ = 1;
   uint64_t last_unique_ = 0;
   uint64_t delivery_limit_ = UINT64_MAX;

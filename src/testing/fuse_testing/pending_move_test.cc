@@ -114,6 +114,27 @@ TEST(PendingMoveTest, RenamesThatWaitForEachOtherReturnAfterRefresh) {
   EXPECT_TRUE(farm.WaitForCall(first) && farm.WaitForCall(second));
 }
 
+// An expected failure, for the same reason.
+TEST(PendingMoveTest, OwnerChangeBesideRenameReturnsAfterRefresh) {
+  SlowKernelCache slow_cache(10s);
+  constexpr size_t kSlowPeer = 3;
+  ScriptedFarm farm(SystemCall::kRename, {true, true}, /*node_count=*/4);
+  const fs::InodeNumber inode = farm.Call(kPeer, &PathClient::GetAttributes, "/a").inode;
+  ASSERT_TRUE(farm.RunTask(kRefreshedPeer, farm.GetFileSystem(kRefreshedPeer).Open(inode, {})));
+  for (const size_t node : {kSlowPeer, kRefreshedPeer}) {
+    farm.Call(node, &PathClient::GetAttributes, "/b");
+    farm.GetFileSystem(node).SetKernelCache(&slow_cache);
+  }
+  const auto rename =
+      farm.StartCall(kRefreshedPeer, &PathClient::Rename, "/b", "/d", fs::RenameMode::kReplace);
+  farm.RunFor(100ms);
+  const auto change =
+      farm.StartTask(kPeer, farm.GetFileSystem(kPeer).SetAttributes(inode, {.uid = 1}));
+  farm.RunFor(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(change->has_value()), "change");
+  EXPECT_TRUE(farm.WaitForCall(rename) && farm.WaitForCall(change));
+}
+
 TEST(PendingMoveTest, EarlyReleaseOfFileBlocksTargetDirectory) {
   ScriptedFarm farm(SystemCall::kRename, {true, true}, /*node_count=*/6);
   ModelProcess renamer(farm.GetKernel(), /*uid=*/0);

@@ -1,5 +1,6 @@
 // A peer changes a file whose pages the mounted node's kernel serves without a request.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 
 #include "fuse_testing/model_process.h"
 #include "fuse_testing/scripted_farm.h"
@@ -154,6 +155,22 @@ TEST_F(ReaderRefreshTest, FsyncQueriesMasterOnceIfNoPeerHasFileOpen) {
     ASSERT_TRUE(farm_.RunTask(kPeer, GetPeer().SyncFile(writer_)));
   }
   EXPECT_EQ(farm_.SumMetric(metric) - first_count, 1);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(SharedLogTest, CloseDoesNotCallEveryReader) {
+  constexpr size_t kNodeCount = 16;
+  sim::FaultTestFarm farm({.seed = 1, .node_count = kNodeCount});
+  farm.Call(0, &PathClient::WriteFile, "/log", "first");
+  for (size_t node = 1; node < kNodeCount; ++node) {
+    farm.Call(node, &PathClient::Open, "/log", O_RDONLY);
+  }
+  const fs::HandleId writer = farm.Call(0, &PathClient::Open, "/log", O_WRONLY);
+  farm.Call(0, &PathClient::Write, writer, std::nullopt, "second");
+  const int64_t first_count = farm.GetMetric(0, "rpc_remote_calls_total");
+  farm.Call(0, &PathClient::Close, writer);
+  const int64_t call_count = farm.GetMetric(0, "rpc_remote_calls_total") - first_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(call_count, kNodeCount - 1), "call_count");
 }
 
 }  // namespace

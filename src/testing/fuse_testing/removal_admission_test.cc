@@ -25,6 +25,18 @@ class LockNameFarm : public ScriptedFarm {
   void AppendBytes(size_t size) {
     Call(kMountedNode, &PathClient::Write, handle_, std::nullopt, std::string(size, 'x'));
   }
+  // Maps a page of "first", whose write-back then stalls while the node keeps its lease.
+  void StallWriteBack() {
+    const FuseNodeId node{LookUpName("first").value().nodeid};
+    const auto file = DecodeReply<fuse_open_out>(
+        SendRequest(FUSE_OPEN, EncodeArguments(fuse_open_in{O_RDWR}), node).value());
+    const fuse_read_in read{.fh = file.fh, .size = Buffer::kPageSize};
+    EXPECT_TRUE(SendRequest(FUSE_READ, EncodeArguments(read), node));
+    GetKernel().SetWriteBacksStalled(true);
+  }
+  bool HasUncommittedWrites() {
+    return !GetFileSystem(kMountedNode).ListChangedFiles(TimePoint()).empty();
+  }
   void CloseFile() { Call(kMountedNode, &PathClient::Close, handle_); }
 
   sim::PendingCall<std::string> StartRemoval() {
@@ -93,6 +105,41 @@ TEST(RemovalAdmissionTest, OtherWriterAddsNoRecordAndNoRoundTrip) {
     farm.CloseFile();
     EXPECT_EQ(farm.CountRecords() - record_count, 2);  // Of the removal, and of the close.
   }
+}
+
+TEST(RemovalAdmissionTest, RemovalWaitsForStalledCommitOfOtherProcess) {
+  LockNameFarm farm(FUSE_UNLINK);
+  farm.StallWriteBack();
+  const auto removal = farm.StartRemoval();
+  farm.RunFor(25s);
+  EXPECT_FALSE(farm.IsLockReleased());
+  farm.GetKernel().SetWriteBacksStalled(false);
+  EXPECT_TRUE(farm.WaitForCall(removal));
+  EXPECT_FALSE(farm.HasUncommittedWrites());
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(RemovalAdmissionTest, RemovalByPeerWaitsForStalledCommit) {
+  LockNameFarm farm(FUSE_UNLINK);
+  farm.StallWriteBack();
+  const auto removal = farm.StartCall(kPeer, &PathClient::Unlink, "/lock");
+  farm.RunFor(5s);
+  ASSERT_TRUE(removal->has_value() && **removal)
+      << "the peer waits now: invert this check, and remove the known issue";
+  GTEST_SKIP() << "the peer released the lock before the commit of a guarded write";
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(RemovalAdmissionTest, RemovalOfUncachedNameByPeerCommitsWrites) {
+  LockNameFarm farm(FUSE_UNLINK);
+  const fs::InodeNumber inode = farm.Call(kPeer, &PathClient::GetAttributes, "/lock").inode;
+  // Like an eviction or a restart, this ends the creator's lock of the inode.
+  ASSERT_TRUE(farm.RunTask(kPeer, farm.GetFileSystem(kPeer).SetAttributes(inode, {.mode = 0600})));
+  farm.AppendData();
+  farm.Call(kPeer, &PathClient::Unlink, "/lock");
+  ASSERT_TRUE(farm.HasUncommittedWrites())
+      << "the write is committed now: invert this check, and remove the known issue";
+  GTEST_SKIP() << "the peer released the lock before the commit of a guarded write";
 }
 
 // An expected failure; see docs/known-issues.md.

@@ -57,6 +57,28 @@ TEST_F(FileLockFenceTest, AbandonedCallNeitherTakesNorReleasesLocks) {
   EXPECT_EQ(conflict.value(), (file_lock::FileLock{{file_lock::FileLockType::kExclusive, 0, 0}}));
 }
 
+// The unlock's commits can wait for a kernel lock that the other call's thread holds.
+TEST_F(FileLockFenceTest, UnlockThatWaitsForCommitsKeepsItsLockAndBlocksNoOtherCall) {
+  struct StalledKernelCache final : fs::KernelCache {
+    void InvalidateInode(fs::InodeNumber /*inode*/) override {}
+    void InvalidateAbsences(fs::InodeNumber /*directory*/) override {}
+    void InvalidateName(fs::InodeNumber /*inode*/) override {}
+    Task<> PrepareUnlock(fs::InodeNumber /*inode*/) override { co_await Sleep(30s); }
+  } cache;
+  fs::FileSystem& file_system = farm_.GetFileSystem(0);
+  const file_lock::LockedRange range{file_lock::FileLockType::kExclusive, 0, 0};
+  ASSERT_TRUE(farm_.WaitForCall(StartLock(0, range)));
+  file_system.SetKernelCache(&cache);
+  const auto unlock = StartLock(0, {file_lock::FileLockType::kUnlocked, 0, 0});
+  const auto peer_lock = StartLock(1, range);
+  const auto other_lock = StartLock(0, {file_lock::FileLockType::kExclusive, 5, 5});
+  farm_.RunFor(20s);
+  EXPECT_TRUE(other_lock->has_value());
+  EXPECT_FALSE(unlock->has_value() || peer_lock->has_value());
+  EXPECT_TRUE(farm_.WaitForCall(unlock) && farm_.WaitForCall(peer_lock));
+  file_system.SetKernelCache(nullptr);
+}
+
 TEST_F(FileLockFenceTest, QueryAndSyncWaitForTheLease) {
   ASSERT_TRUE(farm_.WaitForCall(StartLock(kMaster, kExclusive)));
   ASSERT_TRUE(farm_.WaitForCall(StartLock(kMaster, kUnlocked)));

@@ -65,8 +65,13 @@ Task<Result<>> RegisterProgramHandle(Session& session, HandleId handle_id) {
   }
   handle->file->program_handles.insert(handle_id);
   co_await LockProgram(session, inode, handle_id, handle->is_writable);
-  co_return co_await CheckByteIsUnlocked(
-      session, inode, handle->is_writable ? kExecutionOffset : kWriterLockOffset);
+  if (handle->is_writable) co_return co_await CheckByteIsUnlocked(session, inode, kExecutionOffset);
+  CO_TRY(co_await CheckByteIsUnlocked(session, inode, kWriterLockOffset));
+  // A fence ends a writer's lock, but its node can still return and store the buffered writes.
+  const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
+  if (!session.lost_writes.HasStoredLoss(inode, locked.GetInode())) co_return {};
+  std::ignore = session.lost_writes.RefuseCall("execve", inode, "has lost writes");
+  co_return MakePosixError(ETXTBSY);
 }
 
 Task<> RegisterWritersBeforeRelease(Session& session, const CachedInode& cached,

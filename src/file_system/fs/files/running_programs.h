@@ -9,7 +9,8 @@
 namespace wutong::fs {
 
 // For a new handle that is writable or that of an execve(2). Fails with ETXTBSY if any node has a
-// handle of the other kind. FileSystem::ReleaseFileLocks ends the lock, also after a failure.
+// handle of the other kind, and for an execve(2) also if the file has lost writes.
+// FileSystem::ReleaseFileLocks ends the lock, also after a failure.
 Task<Result<>> RegisterProgramHandle(Session& session, HandleId handle_id);
 // Call before `release` of the file's lock. A writable handle needs its lock only once a peer can
 // start the file, or can make it executable without a further release by this node. So the handle

@@ -77,6 +77,18 @@ void FileWriters::RecordFlush(fs::InodeNumber inode, TimePoint start_time) {
   if (file != files_.end()) RemoveWritersBefore(inode, file->second, start_time);
 }
 
+void FileWriters::RecordCommit(fs::InodeNumber inode) {
+  const auto file = files_.find(inode);
+  if (file != files_.end()) RemoveCommittedWriters(inode, file->second);
+}
+
+bool FileWriters::HasWritesOfIdleProcess(fs::InodeNumber inode) const {
+  const auto file = files_.find(inode);
+  return file != files_.end() && std::ranges::any_of(file->second.writers, [](const auto& item) {
+           return item.second.has_written && item.second.call_count == 0;
+         });
+}
+
 std::vector<FileWriters::User> FileWriters::ListUsers(fs::InodeNumber inode) const {
   std::vector<User> users;
   const auto file = files_.find(inode);
@@ -102,6 +114,11 @@ bool FileWriters::IsWrittenWithoutLock(fs::InodeNumber inode) const {
     locker_ids.insert(*handle.locker_id);
     locked_handles.insert(id);
   }
+  // NFS 3 clients share one descriptor without a lock, which must work for the next holder.
+  if (!locker_ids.empty() && !file_system_.HasUncommittedChanges(inode) &&
+      std::ranges::all_of(locker_ids, [this](ThreadId id) { return processes_.IsGateway(id); })) {
+    return true;
+  }
   const auto has_lock = [&](fs::HandleId handle, ThreadId process_id) {
     return locked_handles.contains(handle) || locker_ids.contains(process_id);
   };
@@ -122,34 +139,6 @@ bool FileWriters::IsWrittenWithoutLock(fs::InodeNumber inode) const {
     }
   }
   return !may_locker_write;
-}
-
-std::set<fs::InodeNumber> FileWriters::ListFiles(
-    ThreadId process_id, TimePoint time,
-    const std::function<bool(fs::InodeNumber)>& may_have_stores) const {
-  std::set<fs::InodeNumber> inodes;
-  const auto process = processes_by_id_.find(process_id);
-  if (process == processes_by_id_.end()) return inodes;
-  for (const fs::InodeNumber inode : process->second.inodes) {
-    const File& file = files_.at(inode);
-    const auto writer = file.writers.find(process_id);
-    const bool has_changed = writer != file.writers.end() &&
-                             (writer->second.call_count > 0 || writer->second.end_time >= time);
-    const auto may_map = [process_id](const auto& item) {
-      return item.second.is_mappable && item.second.opener_id == process_id;
-    };
-    if (has_changed || (may_have_stores(inode) && std::ranges::any_of(file.handles, may_map))) {
-      inodes.insert(inode);
-    }
-  }
-  return inodes;
-}
-
-std::vector<ThreadId> FileWriters::ListProcesses() const {
-  std::vector<ThreadId> process_ids;
-  process_ids.reserve(processes_by_id_.size());
-  for (const auto& [process_id, process] : processes_by_id_) process_ids.push_back(process_id);
-  return process_ids;
 }
 
 Task<std::vector<ThreadId>> FileWriters::ReadAncestors(ThreadId process_id) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 
@@ -44,17 +43,15 @@ class FileWriters {
   void RecordWriteBack(fs::InodeNumber inode);
   // The changes that had ended before `start_time` have been committed.
   void RecordFlush(fs::InodeNumber inode, TimePoint start_time);
+  // Call after a commit of the whole file.
+  void RecordCommit(fs::InodeNumber inode);
+  // Whether a process that is between its changes may have uncommitted writes.
+  bool HasWritesOfIdleProcess(fs::InodeNumber inode) const;
 
   // A process can be listed several times.
   std::vector<User> ListUsers(fs::InodeNumber inode) const;
   // Whether the file's changes can belong to a process that has taken no lock on it.
   bool IsWrittenWithoutLock(fs::InodeNumber inode) const;
-  // The files that the process has changed since `time`, and those that it has opened with a
-  // mappable handle and for which `may_have_stores` is true.
-  std::set<fs::InodeNumber> ListFiles(
-      ThreadId process_id, TimePoint time,
-      const std::function<bool(fs::InodeNumber)>& may_have_stores) const;
-  std::vector<ThreadId> ListProcesses() const;
   const std::set<fs::InodeNumber>& GetMappableFiles() const { return mappable_inodes_; }
 
   // Like ProcessInspector::ListAncestors, but remembers the result beyond the process's exit.

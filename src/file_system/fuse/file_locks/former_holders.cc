@@ -68,6 +68,16 @@ bool FormerHolders::HasGatewayLostLock(ThreadId thread_id, fs::InodeNumber inode
          context_.processes.IsGateway(context_.processes.FindProcessId(thread_id));
 }
 
+Task<> FormerHolders::RecordRefusedGatewayWrite(ThreadId thread_id, fs::InodeNumber inode) {
+  if (!HasGatewayLostLock(thread_id, inode)) co_return;
+  const auto lock = std::ranges::find_if(lost_locks_, [inode](const auto& item) {
+    return item.second.inode == inode && item.second.holders.is_gateway;
+  });
+  const std::optional<fs::HandleId> handle = lock->second.holders.handle;
+  if (!handle || context_.file_system.CheckHandle(*handle)) co_return;
+  std::ignore = co_await context_.file_system.Write({.handle = *handle, .offset = 0});
+}
+
 bool FormerHolders::IsKnownUnrelated(ThreadId thread_id) const {
   return context_.loop.GetTime() < next_refresh_time_ && unrelated_thread_ids_.contains(thread_id);
 }

@@ -39,6 +39,9 @@ class FormerHolders {
   bool HasLostLockOn(fs::InodeNumber inode) const;
   // Whether the thread belongs to a gateway that still has the handle of a lost lock on `inode`.
   bool HasGatewayLostLock(ThreadId thread_id, fs::InodeNumber inode) const;
+  // If that is so, treats the thread's failed request like a failed write through that handle,
+  // which can give the file lost writes.
+  Task<> RecordRefusedGatewayWrite(ThreadId thread_id, fs::InodeNumber inode);
   // A thread can become a former holder only when this increases.
   uint64_t GetLossCount() const { return loss_count_; }
   // Whether IsFormerHolder has returned false for the thread since the latest refresh.

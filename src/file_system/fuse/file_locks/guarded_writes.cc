@@ -7,9 +7,6 @@ namespace wutong::fuse {
 namespace {
 
 constexpr Duration kCommitTimeout = 1s;
-// A node that reaches only the controller keeps its lease until it is evicted.
-constexpr Duration kEvictionTimeout = 9s;
-constexpr Duration kLeasePollInterval = 20ms;
 
 }  // namespace
 
@@ -23,52 +20,20 @@ std::set<fs::InodeNumber> GuardedWrites::ListChangedFiles(TimePoint time) const 
   return inodes;
 }
 
-std::set<fs::InodeNumber> GuardedWrites::ListChangedFiles(TimePoint time,
-                                                          ThreadId process_id) const {
-  return writers_.ListFiles(process_id, time,
-                            std::bind_front(&GuardedWrites::NeedsWriteBack, this));
-}
-
-Task<GuardedWrites::PendingCommits> GuardedWrites::CommitFiles(std::set<fs::InodeNumber> inodes,
-                                                               Completion completion) {
-  const uint64_t number = ++request_count_;
-  for (const fs::InodeNumber inode : inodes) {
-    const auto [commit, is_new] = commits_.try_emplace(inode);
-    commit->second.requested_number = number;
-    if (completion == Completion::kDurable) commit->second.durable_request_number = number;
-    if (!is_new) continue;
-    commit->second.completed_number = number - 1;
-    tasks_.Spawn(RunCommits(inode));
-  }
-  PendingCommits pending;
+Task<> GuardedWrites::TryCommitFiles(std::set<fs::InodeNumber> inodes) {
+  const uint64_t number = StartCommits(inodes, Completion::kDurable);
   for (const fs::InodeNumber inode : inodes) {
     while (IsPending(inode, number) && context_.loop.GetTime() < commits_.at(inode).deadline) {
       co_await commit_ended_.WaitUntil(commits_.at(inode).deadline);
     }
-    if (IsPending(inode, number)) pending[inode] = number;
   }
-  co_return pending;
 }
 
-Task<> GuardedWrites::WaitForCommits(PendingCommits commits) {
-  for (const auto& [inode, number] : commits) {
+Task<> GuardedWrites::CommitFiles(std::set<fs::InodeNumber> inodes, Completion completion) {
+  const uint64_t number = StartCommits(inodes, completion);
+  for (const fs::InodeNumber inode : inodes) {
     while (IsPending(inode, number)) co_await commit_ended_.Wait();
   }
-}
-
-Task<GuardedWrites::PendingCommits> GuardedWrites::WaitForLeaseRenewal(PendingCommits commits) {
-  const TimePoint lease_deadline = context_.file_system.GetLeaseDeadline();
-  for (const auto& [inode, number] : commits) {
-    while (IsPending(inode, number)) {
-      Commit& commit = commits_.at(inode);
-      commit.has_timed_out |= context_.file_system.GetLeaseDeadline() > lease_deadline &&
-                              context_.loop.GetTime() >= commit.deadline + kEvictionTimeout;
-      if (commit.has_timed_out) break;
-      co_await commit_ended_.WaitUntil(context_.loop.ComputeDeadline(kLeasePollInterval));
-    }
-  }
-  std::erase_if(commits, [this](const auto& item) { return !IsPending(item.first, item.second); });
-  co_return commits;
 }
 
 std::shared_ptr<void> GuardedWrites::RecordKernelLock(fs::InodeNumber inode) {
@@ -79,25 +44,23 @@ std::shared_ptr<void> GuardedWrites::RecordKernelLock(fs::InodeNumber inode) {
   return {nullptr, [this, entry](void*) { kernel_locked_inodes_.erase(entry); }};
 }
 
-void GuardedWrites::RecordRelease(const PendingCommits& commits) {
-  for (const auto& [inode, number] : commits) {
-    if (!IsPending(inode, number)) continue;
-    uint64_t& released_number = commits_.at(inode).released_number;
-    released_number = std::max(released_number, number);
-  }
-}
-
-std::set<fs::InodeNumber> GuardedWrites::ListReleasedFiles() const {
-  std::set<fs::InodeNumber> inodes;
-  for (const auto& [inode, commit] : commits_) {
-    if (commit.released_number > commit.completed_number) inodes.insert(inode);
-  }
-  return inodes;
-}
-
 bool GuardedWrites::NeedsWriteBack(fs::InodeNumber inode) const {
   const InodePointer record = context_.policy.inodes.FindRecord(FuseNodeId{inode});
   return record && MayHaveMappedStores(context_, *record) && !IsSharedMemoryInUse(context_, inode);
+}
+
+uint64_t GuardedWrites::StartCommits(const std::set<fs::InodeNumber>& inodes,
+                                     Completion completion) {
+  const uint64_t number = ++request_count_;
+  for (const fs::InodeNumber inode : inodes) {
+    const auto [commit, is_new] = commits_.try_emplace(inode);
+    commit->second.requested_number = number;
+    if (completion == Completion::kDurable) commit->second.durable_request_number = number;
+    if (!is_new) continue;
+    commit->second.completed_number = number - 1;
+    tasks_.Spawn(RunCommits(inode));
+  }
+  return number;
 }
 
 Task<> GuardedWrites::RunCommits(fs::InodeNumber inode) {
@@ -105,7 +68,6 @@ Task<> GuardedWrites::RunCommits(fs::InodeNumber inode) {
   while (commit.completed_number < commit.requested_number) {
     const uint64_t number = commit.requested_number;
     commit.deadline = context_.loop.ComputeDeadline(kCommitTimeout);
-    commit.has_timed_out = false;
     if (NeedsWriteBack(inode)) co_await WriteBackPages(inode);
     if (commit.durable_request_number > commit.completed_number) {
       co_await context_.file_system.CommitFile(inode);

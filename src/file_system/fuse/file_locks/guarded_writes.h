@@ -12,9 +12,6 @@ namespace wutong::fuse {
 // A fence would otherwise redo them after the next holder has read their files.
 class GuardedWrites {
  public:
-  // By inode, the number of a commit that a release has not waited for.
-  using PendingCommits = std::map<fs::InodeNumber, uint64_t>;
-
   enum class Completion : uint8_t {
     kDurable,
     kAppended,  // For a release that is itself a later change in the same log.
@@ -26,25 +23,14 @@ class GuardedWrites {
   // The files that any process may have changed since `time`. No request shows which files a lock
   // guards, or which processes write for its holder.
   std::set<fs::InodeNumber> ListChangedFiles(TimePoint time) const;
-  // The same for one process, at a cost that does not depend on the others.
-  std::set<fs::InodeNumber> ListChangedFiles(TimePoint time, ThreadId process_id) const;
 
-  // Does not wait for a commit that has stalled, because its file may be unrelated and in an
-  // unavailable group.
-  Task<PendingCommits> CommitFiles(std::set<fs::InodeNumber> inodes,
-                                   Completion completion = Completion::kDurable);
-  Task<> WaitForCommits(PendingCommits commits);
-  // Waits until `commits` have ended, or have run for 10 s and a renewal of the lease has shown
-  // that they have not stalled because this node is cut off. Returns those that have not ended.
-  Task<PendingCommits> WaitForLeaseRenewal(PendingCommits commits);
+  // Gives up on a commit that has run for 1 s.
+  Task<> TryCommitFiles(std::set<fs::InodeNumber> inodes);
+  // Waits without a timeout, even for an unrelated file in an unavailable group.
+  Task<> CommitFiles(std::set<fs::InodeNumber> inodes, Completion completion);
   // A request whose caller holds the kernel's lock on `inode` must keep the result while it waits
   // for any commit. No write-back waits for that lock meanwhile.
   std::shared_ptr<void> RecordKernelLock(fs::InodeNumber inode);
-
-  // From now until each of `commits` has ended, ListReleasedFiles includes its file.
-  void RecordRelease(const PendingCommits& commits);
-  // The files whose uncommitted writes may precede a release, so that a fence must drop them.
-  std::set<fs::InodeNumber> ListReleasedFiles() const;
 
  private:
   // The numbers are values of `request_count_`.
@@ -52,13 +38,13 @@ class GuardedWrites {
     uint64_t requested_number = 0;
     uint64_t durable_request_number = 0;  // Of the latest request for Completion::kDurable.
     uint64_t completed_number = 0;
-    uint64_t released_number = 0;
-    TimePoint deadline;          // Of the waits for the present attempt.
-    bool has_timed_out = false;  // WaitForLeaseRenewal has given up on that attempt.
+    TimePoint deadline;  // Of TryCommitFiles, for the present attempt.
     Condition inode_locked;
   };
 
   bool NeedsWriteBack(fs::InodeNumber inode) const;
+  // Returns the number of the request.
+  uint64_t StartCommits(const std::set<fs::InodeNumber>& inodes, Completion completion);
   // Runs until `inode` has no further request, and erases its entry of `commits_`.
   Task<> RunCommits(fs::InodeNumber inode);
   Task<> WriteBackPages(fs::InodeNumber inode);

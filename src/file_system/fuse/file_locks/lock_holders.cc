@@ -58,11 +58,24 @@ void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
   if (!held) {
     held = std::make_shared<HeldLock>();
     held->slot = store_->AllocateSlot();
-    MirrorHolder(held->slot, lock.handle, lock.owner);
     held->grant_time = context_.loop.GetTime();
   }
   held->users = record.GetUsers(lock.handle);
   store_->StoreRecord(held->slot, record);
+  MirrorHolder(held->slot, lock.handle, lock.owner);
+}
+
+void LockHolders::MirrorHolder(size_t slot, fs::HandleId handle, uint64_t owner) {
+  CrashState& crash_state = context_.state.crash_state;
+  crash_state.holders.StoreRecord({slot + 1, handle, owner});
+  if (HandleRecord* const record = crash_state.handles.FindRecord(handle)) {
+    record->has_gateway_lock = store_->GetRecord(slot).IsOfGateway();
+  }
+}
+
+Task<> LockHolders::CommitOtherWriters(fs::InodeNumber inode) {
+  co_await context_.file_system.CommitFile(inode);
+  handles_.GetWriters().RecordCommit(inode);
 }
 
 Task<> LockHolders::PrepareClose(fs::HandleId handle) {
@@ -78,7 +91,7 @@ Task<> LockHolders::PrepareClose(fs::HandleId handle) {
   std::set<fs::InodeNumber> inodes = ListGuardedFiles(file.inode);
   if (file.needs_flush) inodes.erase(file.inode);
   // The lock is still held, so PrepareUnlock handles the commits that have stalled.
-  std::ignore = co_await guarded_writes_.CommitFiles(std::move(inodes));
+  co_await guarded_writes_.TryCommitFiles(std::move(inodes));
 }
 
 Task<> LockHolders::PrepareUnlock(fs::InodeNumber inode) {
@@ -89,17 +102,7 @@ Task<> LockHolders::PrepareUnlock(fs::InodeNumber inode) {
   if (locks.empty() || (!is_close && IsSharedMemoryInUse(context_, inode))) co_return;
   std::set<fs::InodeNumber> inodes = ListGuardedFiles(inode);
   inodes.erase(inode);  // The unlock itself flushes it.
-  // An unlock needs no peer if this node is the lock's master.
-  GuardedWrites::PendingCommits commits = co_await guarded_writes_.WaitForLeaseRenewal(
-      co_await guarded_writes_.CommitFiles(std::move(inodes)));
-  if (commits.empty()) co_return;
-  const auto stalled_inodes = std::views::keys(commits);
-  const HolderFiles files =
-      co_await SelectHolderFiles(context_, handles_.GetWriters(), device_, locks,
-                                 {stalled_inodes.begin(), stalled_inodes.end()});
-  std::erase_if(commits,
-                [&](const auto& commit) { return !files.unshared_inodes.contains(commit.first); });
-  guarded_writes_.RecordRelease(commits);
+  co_await guarded_writes_.CommitFiles(std::move(inodes), GuardedWrites::Completion::kDurable);
 }
 
 void LockHolders::RecordUnlock(fs::InodeNumber inode) {
@@ -158,7 +161,7 @@ void LockHolders::RecordLostLocks(fs::InodeNumber inode) {
 
 Task<std::vector<fs::InodeNumber>> LockHolders::SelectFormerHolderFiles(
     std::vector<fs::InodeNumber> inodes) {
-  std::set<fs::InodeNumber> selected = guarded_writes_.ListReleasedFiles();
+  std::set<fs::InodeNumber> selected;
   if (!fenced_locks_.empty()) {
     HolderFiles files = co_await SelectHolderFiles(
         context_, handles_.GetWriters(), device_,

@@ -39,6 +39,12 @@ class LockHolders {
   Result<> ReserveRecords(size_t count);
   // Call before the reply that grants `lock`.
   void RecordGrant(const file_lock::FileLock& lock);
+  // A fence can drop a holder's writes only from a file that has no other's. So while any lock is
+  // held, a write must first call the second function if the first returns true.
+  bool MayMixWriters(fs::InodeNumber inode) const {
+    return !held_locks_.empty() && handles_.GetWriters().HasWritesOfIdleProcess(inode);
+  }
+  Task<> CommitOtherWriters(fs::InodeNumber inode);
   // Implements KernelCache::PrepareUnlock.
   Task<> PrepareUnlock(fs::InodeNumber inode);
   // Call in a FLUSH of `handle`. It can belong to the last close(2), which does not wait for the
@@ -76,9 +82,8 @@ class LockHolders {
   // The files that may have changed since the earliest grant of the held locks on `inode`.
   std::set<fs::InodeNumber> ListGuardedFiles(fs::InodeNumber inode);
   void RecordSurvivingLocks(fs::InodeNumber inode, ThreadId process_id);
-  void MirrorHolder(size_t slot, fs::HandleId handle, uint64_t owner) {
-    context_.state.crash_state.holders.StoreRecord({slot + 1, handle, owner});
-  }
+  // Call once `slot` has its record.
+  void MirrorHolder(size_t slot, fs::HandleId handle, uint64_t owner);
 
   HandlerContext& context_;
   HandleTable& handles_;
@@ -87,7 +92,7 @@ class LockHolders {
   Locks held_locks_;
   Locks fenced_locks_;  // From RecordLostLocks until the end of SelectFormerHolderFiles.
   GuardedWrites guarded_writes_{context_, handles_.GetWriters()};
-  LockNames names_{context_, handles_.GetWriters(), guarded_writes_};
+  LockNames names_{context_, guarded_writes_};
   FormerHolders former_holders_{context_};
 };
 

@@ -65,14 +65,10 @@ void LockNames::RecordRemovedName(fs::InodeNumber directory, const std::string& 
 
 Task<bool> LockNames::AppendBeforeRemoval(const Removal& removal) {
   TimePoint time = TimePoint::max();
-  std::set<ThreadId> holder_ids;
   for (const std::string& name : removal.names) {
-    for (const Creation& creation : FindCreations(ComputeKey(removal.directory, name))) {
-      time = std::min(time, creation.time);
-      holder_ids.insert(creation.process_id);
-    }
+    time = std::min(time, FindCreationTime(ComputeKey(removal.directory, name)));
   }
-  if (holder_ids.empty()) co_return false;
+  if (time == TimePoint::max()) co_return false;
   std::set<fs::InodeNumber> inodes = guarded_writes_.ListChangedFiles(time);
   inodes.erase(removal.omitted_inode);
   if (inodes.empty()) co_return false;
@@ -82,22 +78,7 @@ Task<bool> LockNames::AppendBeforeRemoval(const Removal& removal) {
   for (const fs::InodeNumber inode : removal.kernel_locked_inodes) {
     kernel_locks.push_back(guarded_writes_.RecordKernelLock(inode));
   }
-  GuardedWrites::PendingCommits commits =
-      co_await guarded_writes_.CommitFiles(std::move(inodes), GuardedWrites::Completion::kAppended);
-  commits = co_await guarded_writes_.WaitForLeaseRenewal(std::move(commits));
-  if (commits.empty()) co_return true;
-  // The remover can be a command such as rm(1), whose parent is the holder.
-  const ThreadId remover_id = context_.processes.FindProcessId(removal.thread_id);
-  if (holder_ids.insert(remover_id).second) {
-    const std::vector<ThreadId> ancestor_ids =
-        co_await context_.processes.ListAncestors(remover_id);
-    if (ancestor_ids.size() > 1) holder_ids.insert(ancestor_ids[1]);
-  }
-  std::set<fs::InodeNumber> holder_inodes;
-  for (const ThreadId id : holder_ids)
-    holder_inodes.merge(guarded_writes_.ListChangedFiles(time, id));
-  std::erase_if(commits, [&](const auto& commit) { return !holder_inodes.contains(commit.first); });
-  co_await guarded_writes_.WaitForCommits(std::move(commits));
+  co_await guarded_writes_.CommitFiles(std::move(inodes), GuardedWrites::Completion::kAppended);
   co_return true;
 }
 
@@ -109,7 +90,8 @@ Task<> LockNames::CommitBeforeRemovalByPeer(fs::InodeNumber inode) {
     inodes.merge(guarded_writes_.ListChangedFiles(creation.time));
   }
   inodes.erase(inode);
-  std::ignore = co_await guarded_writes_.CommitFiles(std::move(inodes));
+  // A commit can need a lock that the peer has pinned.
+  co_await guarded_writes_.TryCommitFiles(std::move(inodes));
 }
 
 // Every write of this process follows these creations, so they need no time.
@@ -200,26 +182,19 @@ std::optional<LockNames::Creation> LockNames::ExtractCreation(Key key) {
   return creation;
 }
 
-std::vector<LockNames::Creation> LockNames::FindCreations(Key key) const {
-  std::vector<Creation> creations;
+TimePoint LockNames::FindCreationTime(Key key) const {
+  Creation creation{.time = TimePoint::max()};
   for (const std::map<Key, Creation>* names : {&recent_names_, &older_names_}) {
-    if (const auto found = names->find(key); found != names->end()) creations = {found->second};
+    if (const auto found = names->find(key); found != names->end()) creation = found->second;
   }
   // A rename can have refreshed an evicted name.
-  const bool is_exclusive = !creations.empty() && creations.front().is_exclusive;
-  if (is_exclusive) return creations;
-  const bool may_be_evicted = MayBeEvicted(key, ThreadId::kInvisible);
-  if (may_be_evicted || has_unknown_names_) creations.emplace_back();
-  if (!may_be_evicted) return creations;
-  for (const ThreadId process_id : writers_.ListProcesses()) {
-    if (MayBeEvicted(key, process_id)) creations.push_back({.process_id = process_id});
-  }
-  return creations;
+  const bool may_be_older = !creation.is_exclusive && (has_unknown_names_ || MayBeEvicted(key));
+  return may_be_older ? TimePoint::min() : creation.time;
 }
 
-bool LockNames::MayBeEvicted(Key key, ThreadId process_id) const {
+bool LockNames::MayBeEvicted(Key key) const {
   return !evicted_bits_.empty() &&
-         std::ranges::all_of(ComputeBitIndexes(key, process_id), [this](size_t index) {
+         std::ranges::all_of(ComputeBitIndexes(key, ThreadId::kInvisible), [this](size_t index) {
            return ((evicted_bits_[index / CHAR_BIT] >> (index % CHAR_BIT)) & 1) != 0;
          });
 }

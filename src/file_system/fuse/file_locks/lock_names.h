@@ -14,13 +14,12 @@ class LockNames {
   struct Removal {
     fs::InodeNumber directory = 0;
     std::vector<std::string> names;
-    ThreadId thread_id = ThreadId::kInvisible;
     fs::InodeNumber omitted_inode = 0;  // The request itself flushes or removes this file.
     std::vector<fs::InodeNumber> kernel_locked_inodes;  // Its caller has their locks.
   };
 
-  LockNames(HandlerContext& context, const FileWriters& writers, GuardedWrites& guarded_writes)
-      : context_(context), writers_(writers), guarded_writes_(guarded_writes) {}
+  LockNames(HandlerContext& context, GuardedWrites& guarded_writes)
+      : context_(context), guarded_writes_(guarded_writes) {}
 
   void RecordExclusiveName(const Request& request, fs::InodeNumber directory,
                            const std::string& name, fs::InodeNumber inode);
@@ -56,19 +55,20 @@ class LockNames {
 
   void InsertCreation(Key key, const Creation& creation);
   std::optional<Creation> ExtractCreation(Key key);
-  // For an evicted name, the result has the earliest time, and can include false positives.
-  std::vector<Creation> FindCreations(Key key) const;
-  bool MayBeEvicted(Key key, ThreadId process_id) const;
+  // TimePoint::max() if this node has not created the name. An evicted name, or a false positive of
+  // the filter, has TimePoint::min().
+  TimePoint FindCreationTime(Key key) const;
+  bool MayBeEvicted(Key key) const;
   void AddEvictedBits(std::string_view bits);
 
   HandlerContext& context_;
-  const FileWriters& writers_;
   GuardedWrites& guarded_writes_;
   // When the first is full, it replaces the second.
   std::map<Key, Creation> recent_names_;
   std::map<Key, Creation> older_names_;
   std::multiset<Creation> creations_by_inode_;  // Those that have an inode.
-  // A Bloom filter. It has each evicted name with its creator, and with ThreadId::kInvisible.
+  // A Bloom filter. It has each evicted name with ThreadId::kInvisible and, for release 0.3.0, with
+  // its creator.
   std::string evicted_bits_;  // As in LockNameMemory, or empty.
   // A process of this mount has crashed without storing its names, so any name may be a lock.
   bool has_unknown_names_ = false;

@@ -98,7 +98,7 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
   co_return Result<>{};
 }
 
-Task<Result<>> FileHandlers::HandleWrite(Request& request) {
+Task<Result<>> FileHandlers::HandleWrite(Request& request, LockHolders& holders) {
   const auto arguments = request.arguments.ReadStruct<fuse_write_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
   const bool is_writeback = (arguments.write_flags & FUSE_WRITE_CACHE) != 0;
@@ -128,6 +128,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
     file->record->RecordCall(request.call, KernelInode::Effect::kChangesSize);
     file->record->ExchangeFailedWriter(request.call->thread_id);
     if ((arguments.flags & O_APPEND) != 0) write.offset.reset();
+    if (holders.MayMixWriters(file->inode)) co_await holders.CommitOtherWriters(file->inode);
     Task<Result<size_t>> task =
         file->is_direct ? WriteDirectly(request, *file, std::move(write), arguments.offset)
                         : WriteThroughCache(request, *file, std::move(write), arguments.offset);

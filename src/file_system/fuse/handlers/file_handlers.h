@@ -17,7 +17,7 @@ class FileHandlers {
       : context_(context), handles_(handles), overlay_(overlay), barrier_(barrier) {}
 
   Task<Result<>> HandleRead(Request& request);
-  Task<Result<>> HandleWrite(Request& request);
+  Task<Result<>> HandleWrite(Request& request, LockHolders& holders);
   Task<Result<>> HandleAllocate(Request& request);
   Task<Result<>> HandleSeek(Request& request);
   Task<Result<>> HandleReadDirectory(Request& request);

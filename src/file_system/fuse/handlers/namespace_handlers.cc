@@ -119,8 +119,7 @@ LockNames::Removal DescribeRemoval(const HandlerContext& context, const Request&
                                    const NodeIdTable::NodeList& target_nodes = {}) {
   const CachePolicy& policy = context.policy;
   LockNames::Removal removal{.directory = policy.nodes.ResolveNode(key.parent),
-                             .names = {key.name},
-                             .thread_id = request.call->thread_id};
+                             .names = {key.name}};
   for (const NodeIdTable::NodeList* list : {&nodes, &target_nodes}) {
     for (const FuseNodeId node : *list) {
       removal.kernel_locked_inodes.push_back(policy.nodes.ResolveNode(node));
@@ -187,14 +186,16 @@ Task<Result<std::optional<fs::HandleId>>> LockEnvironment(HandlerContext& contex
   co_return MakePosixError(ENOLCK);
 }
 
-Task<> UnlockEnvironments(HandlerContext& context, std::vector<fs::HandleId> handles) {
-  for (const fs::HandleId handle : handles) co_await UnlockEnvironment(context, handle);
+using RegionHandles = std::map<fs::InodeNumber, fs::HandleId>;  // By directory.
+
+Task<> UnlockEnvironments(HandlerContext& context, RegionHandles handles) {
+  for (const auto& [directory, handle] : handles) co_await UnlockEnvironment(context, handle);
 }
 
 // LockEnvironment for each directory in which `rename` moves or replaces a region. The order of the
 // directories' numbers prevents a deadlock with the opposite rename.
-Task<Result<std::vector<fs::HandleId>>> LockEnvironments(HandlerContext& context, Request& request,
-                                                         const fs::RenameRequest& rename) {
+Task<Result<RegionHandles>> LockEnvironments(HandlerContext& context, Request& request,
+                                             const fs::RenameRequest& rename) {
   std::map<fs::InodeNumber, std::string> region_names;  // By directory.
   for (const auto& [directory, name] : {std::pair(rename.source_parent, rename.source_name),
                                         std::pair(rename.target_parent, rename.target_name)}) {
@@ -203,7 +204,7 @@ Task<Result<std::vector<fs::HandleId>>> LockEnvironments(HandlerContext& context
       region_names[directory] = name;
     }
   }
-  std::vector<fs::HandleId> handles;
+  RegionHandles handles;
   for (const auto& [directory, name] : region_names) {
     const Result<std::optional<fs::HandleId>> handle =
         co_await LockEnvironment(context, request, directory, name,
@@ -212,9 +213,37 @@ Task<Result<std::vector<fs::HandleId>>> LockEnvironments(HandlerContext& context
       co_await UnlockEnvironments(context, std::move(handles));
       co_return std::unexpected(handle.error());
     }
-    if (*handle) handles.push_back(**handle);
+    if (*handle) handles[directory] = **handle;
   }
   co_return handles;
+}
+
+// Runs `rename` under LockEnvironments. After a success, the caller unlocks `handles`. A directory
+// without a first region has no lock, so there the call must not replace one that a peer creates.
+Task<Result<fs::RenameOutcome>> RenameBesideRegions(HandlerContext& context, Request& request,
+                                                    ExpectedDirectories& expected,
+                                                    fs::RenameRequest& rename,
+                                                    RegionHandles& handles) {
+  const fs::RenameMode mode = rename.mode;
+  for (;; rename.mode = mode) {
+    handles = CO_TRY(co_await LockEnvironments(context, request, rename));
+    if (mode == fs::RenameMode::kReplace &&
+        SharedMemoryFiles::IsAnyRegionName(rename.target_name) &&
+        !handles.contains(rename.target_parent)) {
+      const Result<fs::Entry> target =
+          co_await context.file_system.Lookup(rename.target_parent, rename.target_name);
+      if (!target || target->attributes.inode == 0 ||
+          (SharedMemoryFiles::IsRegionName(rename.target_name) &&
+           S_ISREG(target->attributes.status.mode))) {
+        rename.mode = fs::RenameMode::kNoReplace;
+      }
+    }
+    const Result<fs::RenameOutcome> result = co_await expected.RunChange(
+        [&] { return context.file_system.Rename(rename, &request.status); });
+    if (result) co_return result;
+    co_await UnlockEnvironments(context, std::exchange(handles, {}));
+    if (rename.mode == mode || GetPosixErrno(result.error()) != EEXIST) co_return result;
+  }
 }
 
 void ExpireName(HandlerContext& context, const EntryKey& key) {
@@ -602,11 +631,9 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
   RemovalAdmission admission(context.file_system, holders.GetNames(), request.status,
                              DescribeRemoval(context, request, source, named_nodes, target_nodes));
   co_await admission.AppendGuardedWrites();
-  const std::vector<fs::HandleId> region_handles =
-      CO_TRY(co_await LockEnvironments(context, request, rename));
-  const Result<fs::RenameOutcome> result = co_await expected.RunChange(
-      [&] { return context.file_system.Rename(rename, &request.status); });
-  if (!result) co_await UnlockEnvironments(context, region_handles);
+  RegionHandles region_handles;
+  const Result<fs::RenameOutcome> result =
+      co_await RenameBesideRegions(context, request, expected, rename, region_handles);
   if (!result && GetPosixErrno(result.error()) == ENOENT && !target_nodes.empty() && may_retry) {
     // After ENOENT, Linux 6.12 drops both entries, and detaches the mounts on the one that
     // exists. The retry fails in a lookup instead.

@@ -53,9 +53,8 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request, LockHolders& ho
 
   RecordKernelCheck(context_, request, request.node, /*holds_inode_lock=*/false);
   co_await ReadCallerPrivileges(context_, request);
-  RemovalAdmission admission(
-      context_.file_system, holders.GetNames(), request.status,
-      {.directory = directory, .names = names, .thread_id = request.call->thread_id});
+  RemovalAdmission admission(context_.file_system, holders.GetNames(), request.status,
+                             {.directory = directory, .names = names});
   co_await admission.AppendGuardedWrites();
   // The kernel applies none of these unlinks, so it must not use their names meanwhile.
   CachePolicy& policy = context_.policy;

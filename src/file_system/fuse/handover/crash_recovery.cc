@@ -107,10 +107,11 @@ std::set<fs::InodeNumber> ListResumableFiles(const CrashMemory& memory) {
     holder_handles.insert(holder.handle);
   // A former holder's write is refused, but no request names the process that stores into a page.
   const bool has_former_holder = std::ranges::any_of(handles, [&](const HandleRecord& handle) {
-    return handle.has_volatile_state && holder_handles.contains(handle.key);
+    return handle.has_volatile_state && !handle.has_gateway_lock &&
+           holder_handles.contains(handle.key);
   });
   for (const HandleRecord& handle : handles) {
-    if (handle.has_volatile_state ||
+    if ((handle.has_volatile_state && !handle.has_gateway_lock) ||
         (has_former_holder && handle.is_readable && handle.is_writable)) {
       inodes.erase(handle.inode);
     }

@@ -49,6 +49,7 @@ struct HandleRecord {
   bool was_writer_killed = false;
   uint64_t last_writer = 0;         // 0 if it is unknown.
   bool has_volatile_state = false;  // A file lock, or the offsets of a 32-bit listing.
+  bool has_gateway_lock = false;    // An NFS server has taken an exclusive lock through it.
   Version failure_version = 0;      // See KernelCache::RecordFailedHandle.
 };
 

@@ -1,5 +1,6 @@
 #include "fuse_linux/mounts/view_isolation.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -21,9 +22,6 @@ using host::Path;
 using real_runtime::OwnedDescriptor;
 
 constexpr char kOwnViewKey[] = "own";
-
-// Bounds the cost of TrackOwnView on a host whose other mounts change often.
-constexpr std::chrono::seconds kMinTrackingInterval{5};
 
 Path GetOwnViewPath(Path record_path) { return record_path += ".own"; }
 
@@ -49,6 +47,20 @@ std::string ReadOwnViewRecord(const Path& mount_point, const Path& record_path) 
   const MountStacks copy = ReadMountStacks(record_path.parent_path());
   if (copy.empty()) return host::ReadWholeFile(GetOwnViewPath(record_path)).value_or("");
   return EncodeView(kOwnViewKey, GetMountView(copy, mount_point));
+}
+
+// Returns the rows of "mountinfo" that may be at or below `mount_point`, which is much cheaper than
+// ReadMountStacks.
+std::string ReadRowsBelow(const Path& mount_point) {
+  const std::string& path = mount_point.native();
+  // The table escapes these characters.
+  const std::string prefix = ' ' + path.substr(0, path.find_first_of(" \t\n\\#"));
+  const std::string table = host::ReadWholeFile(GetOwnProcessPath("mountinfo")).value_or("");
+  std::string rows;
+  for (const absl::string_view row : absl::StrSplit(table, '\n')) {
+    if (absl::StrContains(row, prefix)) rows.append(row.data(), row.size());
+  }
+  return rows;
 }
 
 void StoreRecord(const Path& path, const std::string& record) {
@@ -164,12 +176,14 @@ void NestedMountRecord::Save(const std::atomic<bool>& is_late) const {
 void NestedMountRecord::TrackOwnView(const std::atomic<bool>& is_stopped) const {
   const OwnedDescriptor table(open(GetOwnProcessPath("mountinfo").c_str(), O_RDONLY | O_CLOEXEC));
   pollfd change{.fd = table.Get(), .events = POLLPRI};
-  for (std::optional<std::string> stored;; poll(&change, 1, /*timeout=*/-1)) {
+  std::optional<std::string> previous_rows;
+  for (std::optional<std::string> stored; !is_stopped; poll(&change, 1, /*timeout=*/-1)) {
+    const std::string rows = ReadRowsBelow(mount_point);
+    if (std::exchange(previous_rows, rows) == rows) continue;
     const std::string record =
         EncodeView(kOwnViewKey, GetMountView(ReadMountStacks(), mount_point));
     if (is_stopped) return;
     if (std::exchange(stored, record) != record) StoreRecord(GetOwnViewPath(record_path), record);
-    std::this_thread::sleep_for(kMinTrackingInterval);
   }
 }
 

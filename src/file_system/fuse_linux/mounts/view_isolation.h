@@ -29,8 +29,8 @@ struct NestedMountRecord {
   // Returns a locked, empty file for a copy of "mountinfo", for the case that no process survives
   // to call Save. That gives the nested mounts of the node's own view.
   Result<real_runtime::OwnedDescriptor> CreateMountTableCopy() const;
-  // Keeps a further file with those, up to 5 s old, for the case that no process survives to write
-  // that copy. Blocks, and returns at the first change of a mount after `is_stopped`.
+  // Keeps a further file with those, for the case that no process survives to write that copy.
+  // Blocks, and returns at the first change of a mount after `is_stopped`.
   void TrackOwnView(const std::atomic<bool>& is_stopped) const;
   // Makes every call fail in the other views that have lost a nested mount. Returns the paths that
   // the node's own view has lost, relative to the mount point.
