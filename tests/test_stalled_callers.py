@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -61,11 +60,14 @@ def test_stalled_caller_can_be_killed(cluster, statement, fatal_signal):
 def test_caller_can_be_killed_while_its_node_is_down(create_cluster):
     cluster = create_cluster(settings={"crash_timeout_seconds": 600})
     caller = start_caller(cluster.mounts[0], "os.mkdir('shot')")
+    reader = (cluster.mounts[0] / str(caller.pid)).open("rb")
     cluster.kill_nodes(0)
     try:
         caller.stdin.write(b"\n")
         wait_until(lambda: is_waiting_for_reply(caller.pid))
-        time.sleep(0.5)  # The kernel withdraws a request that the watchdog has not read yet.
+        # The kernel withdraws an unread request. The watchdog reads the caller's before this one.
+        with contextlib.suppress(OSError):
+            reader.close()
         caller.kill()
         caller.wait(2)
     finally:
