@@ -49,6 +49,7 @@ Result<> RunEtcdLauncher(const std::vector<std::string>& arguments) {
   constexpr timespec kCheckInterval{.tv_sec = 1};
   while (sigtimedwait(&signals, nullptr, &kCheckInterval) != SIGTERM) {
     if (int status = 0; waitpid(pid, &status, WNOHANG) != 0) {
+      if (status == 0) return {};  // The supervisor takes that for the member's removal.
       return MakeError(ErrorCode::kUnavailable, "etcd exited with wait status {}", status);
     }
     limiter.CloseStalledConnections();

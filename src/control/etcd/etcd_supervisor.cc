@@ -464,7 +464,7 @@ Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::sto
   std::optional<std::string> last_term_value;
   do {
     if (const std::optional<int> status = ReapProcess()) {
-      has_just_voted_ = IsVoting();
+      TRY(RecordExit(*status));
       return MakeError(ErrorCode::kUnavailable, "it exited with wait status {}; see {:?}", *status,
                        directory_.GetLogPath().string());
     }
@@ -521,6 +521,17 @@ Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::sto
   return MakeError(ErrorCode::kUnavailable, "a removal or a takeover has ended its membership");
 }
 
+// etcd exits with 0 when a peer reports that its member id has been removed, as after the restore
+// of a backup from before a rejoin. That peer has later data, so this member must not count as one
+// of the latest. A single such exit may be due to a signal.
+Result<> EtcdSupervisor::RecordExit(int wait_status) {
+  has_just_voted_ = IsVoting();
+  rejection_count_ = wait_status == 0 && state_ == VoterState::kStarting ? rejection_count_ + 1 : 0;
+  if (rejection_count_ < kMinFailedCheckCount) return {};
+  Log(LogLevel::kWarning, "etcd member gives up its vote, because another one rejects its id");
+  return directory_.BeginRejoin();
+}
+
 Result<> EtcdSupervisor::RefreshMembership(EtcdClient& own_member) {
   if (!IsVoting() && directory_.HasData()) TRY(directory_.EndBootstrap());
   const TimePoint start_time = std::chrono::steady_clock::now();
@@ -547,6 +558,7 @@ Result<> EtcdSupervisor::RefreshMembership(EtcdClient& own_member) {
   TRY(directory_.EndBootstrap());
   UpdateClient();
   last_listed_time_ = start_time;
+  rejection_count_ = 0;
   state_ = VoterState::kVoting;
   Log(LogLevel::kInfo, "etcd member is voting, as one of {}", members.size());
   return {};

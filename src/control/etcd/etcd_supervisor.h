@@ -110,6 +110,7 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   void WaitForRejoiningMember();
   void RecordStoppedState();
   Result<> RecordMembers(const std::vector<EtcdMember>& members);
+  Result<> RecordExit(int wait_status);
   Result<> RecordVoters(std::vector<host::SocketAddress> voters);
   const EtcdMember* FindSelf(const std::vector<EtcdMember>& members) const;
   std::vector<host::SocketAddress> ListOtherVoters() const;
@@ -144,6 +145,7 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   // Only `thread_` uses these.
   bool has_certificates_;
   int broken_link_check_count_ = 0;                     // Consecutive ones.
+  int rejection_count_ = 0;                             // Consecutive ones.
   bool has_just_voted_ = false;                         // In the member's last run.
   std::optional<std::string> data_digest_;              // Since that run.
   std::map<std::string, TimePoint> learner_deadlines_;  // By member id.

@@ -190,6 +190,30 @@ TEST_F(EtcdSupervisorTest, MemberWithOldOrMissingDataRejoinsUnderNewId) {
   }
 }
 
+TEST_F(EtcdSupervisorTest, RestoredMemberWithRemovedIdGivesUpItsVote) {
+  BootstrapCluster(3);
+  members_[2].reset();
+  fs::copy(GetDirectory(2), root_ / "old", fs::copy_options::recursive);
+  ASSERT_TRUE(WriteValue(0, "old"));
+  StartMember(2);
+  ASSERT_TRUE(WaitUntilVoting(2));
+  ASSERT_TRUE(WriteValue(0, "new"));
+  ASSERT_EQ(ReadValue(1), "new");
+  members_ = {};
+  fs::remove_all(GetDirectory(2));
+  fs::rename(root_ / "old", GetDirectory(2));
+
+  for (int index = 0; index < 3; ++index) StartMember(index);
+  members_[0]->TrustData();
+  ASSERT_TRUE(WaitUntil([&] {
+    if (members_[2]->GetState() == cluster::VoterState::kUnproven) members_[2]->TrustData();
+    return members_[2]->GetState() == cluster::VoterState::kJoining;
+  }));
+  members_[1]->TrustData();
+  ASSERT_TRUE(WaitUntilVoting(2));
+  EXPECT_EQ(ReadValue(2), "new");
+}
+
 TEST_F(EtcdSupervisorTest, MemberWithoutDataWaitsForQuorumAndSurvivorCanTakeOver) {
   BootstrapCluster(3);
   ASSERT_TRUE(WriteValue(0, "before takeover"));
