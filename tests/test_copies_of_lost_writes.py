@@ -1,18 +1,15 @@
-"""A job that outlives a fault cannot copy its partial file. Confirmed data stays readable."""
+"""No job can copy a partial file, but its data stays readable."""
 
 import errno
 import os
 import shutil
 import subprocess
-import time
 
 import pytest
 
 from local_cluster import run_wutong, wait_until
 from posix_support import get_errno
 from remote_interpreter import RemoteInterpreter
-
-DURABLE_WRITE_SECONDS = 5
 
 
 @pytest.fixture
@@ -63,15 +60,8 @@ def test_copy_is_refused_if_loss_follows_read_or_second_crash(cluster):
     with (RemoteInterpreter(mount / "viewed", "wb") as failed_writer,
           RemoteInterpreter(mount / "resumed", "wb") as resumed_writer):
         assert resumed_writer.evaluate_expression("os.close(os.dup(file.fileno()))") == "None"
-        while True:
-            start_time = time.monotonic()
-            assert failed_writer.evaluate_expression(
-                "file.seek(file.truncate(0)) or file.write(b'head')") == "4"
-            assert (peer / "viewed").read_bytes() == b"head"
-            cluster.pause_node(2)
-            if time.monotonic() < start_time + DURABLE_WRITE_SECONDS - 1:
-                break
-            cluster.resume_node(2)
+        assert failed_writer.evaluate_expression("file.write(b'head')") == "4"
+        assert (peer / "viewed").read_bytes() == b"head"
         crash_under_writers(cluster)
         assert (mount / "viewed").read_bytes() == b"head"
         assert failed_writer.evaluate_expression("file.write(b'tail')") == "EIO"
@@ -81,31 +71,95 @@ def test_copy_is_refused_if_loss_follows_read_or_second_crash(cluster):
         assert get_errno(shutil.copyfile, mount / name, mount / "frame") == errno.EIO
 
 
-def test_log_without_fsync_stays_readable_once_it_must_be_durable(cluster):
-    """LevelDB's recovery deletes a log that it cannot open."""
-    mount = cluster.mounts[2]
-    with RemoteInterpreter(mount / "log", "wb") as writer:
+def create_partial_file(cluster, name):
+    """It has b"head", which only a peer's read has committed, and lost writes."""
+    with RemoteInterpreter(cluster.mounts[2] / name, "wb") as writer:
         assert writer.evaluate_expression("file.write(b'head')") == "4"
-        time.sleep(DURABLE_WRITE_SECONDS + 0.5)
-        assert writer.evaluate_expression("file.write(b'more') and file.write(b'more')") == "4"
+        assert (cluster.mounts[0] / name).read_bytes() == b"head"
         crash_under_writers(cluster, writer)
-    assert (mount / "log").read_bytes().startswith(b"head")
 
 
-def test_refused_move_keeps_log_unreadable_only_for_its_thread(cluster):
+def test_database_recovers_its_log_after_refused_move(cluster):
+    """LevelDB's recovery deletes a log that it cannot open."""
     peer, _, mount = cluster.mounts
     (mount / "db").mkdir()
-    (mount / "db/log").write_bytes(b"head")
-    with RemoteInterpreter(mount / "db/log", "ab") as writer:
-        assert writer.evaluate_expression("file.write(b'more')") == "4"
-        crash_under_writers(cluster, writer)
-    for root in (mount, peer):
+    create_partial_file(cluster, "db/log")
+    for root, restart_node in ((mount, lambda: None), (peer, lambda: None),
+                               (mount, lambda: cluster.restart_node(2)),
+                               (mount, lambda: crash_under_writers(cluster))):
         assert get_errno(os.rename, root / "db", root / "db.old") == errno.EIO
-        # Like a database's recovery, this lists the directory first.
-        wait_until(lambda: subprocess.run(
-            ["sh", "-c", "cat ./*"], cwd=root / "db", capture_output=True, timeout=60
-        ).stdout.startswith(b"head"))
+        assert get_errno(os.link, root / "db/log", root / "backup") == errno.EIO
+        restart_node()
+        assert "log" in os.listdir(root / "db")
+        with (root / "db/log").open("rb") as log:
+            (root / "db/table").write_bytes(log.read())
+        assert (root / "db/table").read_bytes() == b"head"
         assert get_errno(shutil.copyfile, root / "db/log", root / "copy") == errno.EIO
+
+
+def test_copy_fails_before_it_changes_its_target(cluster):
+    peer, _, mount = cluster.mounts
+    (peer / "frame").write_bytes(b"good")
+    create_partial_file(cluster, "partial")
+    for root in (mount, peer):
+        for command in ("cp partial frame", "cp -f partial frame", "cp partial new",
+                        "dd if=partial of=frame", "cat < partial > frame"):
+            assert subprocess.run(command, shell=True, cwd=root, timeout=60).returncode != 0
+        assert get_errno(shutil.copyfile, root / "partial", root / "frame") == errno.EIO
+    assert (peer / "frame").read_bytes() == b"good"
+    assert not (peer / "new").exists()
+    run_wutong("interrupted", "--release", peer / "partial")
+    assert shutil.copyfile(mount / "partial", mount / "frame").read_bytes() == b"head"
+
+
+def test_open_of_partial_file_refuses_only_a_copy(cluster):
+    peer = cluster.mounts[0]
+    create_partial_file(cluster, "partial")
+    (peer / "partial").open("rb").close()
+    (peer / "after_close").write_bytes(b"data")
+    with (peer / "partial").open("rb"), RemoteInterpreter(peer / "other_process", "wb"):
+        pass
+    with (peer / "partial").open("rb"):
+        (peer / "log").open("ab").close()
+        (peer / "partial").open("r+b").close()
+        (peer / "partial").unlink()
+
+
+@pytest.mark.xfail(strict=True, raises=FileExistsError,
+                   reason="its requests are those of a program that displays or recovers the file")
+@pytest.mark.parametrize("command", ["cat partial > {mount}/copy", "cp partial {local}/copy"])
+def test_copy_that_opens_no_target_after_its_source_fails(cluster, local_directory, command):
+    mount = cluster.mounts[2]
+    create_partial_file(cluster, "partial")
+    command = command.format(mount=mount, local=local_directory)
+    if subprocess.run(command, shell=True, cwd=mount, timeout=60).returncode == 0:
+        raise FileExistsError(f"{command!r} has made a copy, expected EIO")
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+def test_rocksdb_can_rotate_its_text_log_and_open_its_empty_log(cluster, fault):
+    """RocksDB holds a lock, logs the failure of a write to LOG, and renames that at each start."""
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "LOCK", "w+b") as database:
+        assert database.evaluate_expression(
+            f"fcntl.lockf(file, fcntl.LOCK_EX) or (text_log := open('{mount}/LOG', 'wb', 0))"
+            f" and bool(log := open('{mount}/000004.log', 'wb', 0))") == "True"
+        cluster.restart_node(2)
+        assert database.evaluate_expression(
+            "text_log.write(b'one') + text_log.write(b'two')") == "6"
+        if fault == "crash":
+            cluster.kill_nodes(2)
+            assert database.evaluate_expression("text_log.write(b'error')") == "ENOTCONN"
+            assert database.evaluate_expression("log.write(b'record')") == "ENOTCONN"
+            cluster.start_node(2)
+        else:
+            with cluster.keep_nodes_paused(2):
+                wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+        for name in ("log", "text_log"):
+            assert database.evaluate_expression(f"{name}.write(b'error')") == "EIO"
+    assert (mount / "000004.log").read_bytes() == b""
+    assert get_errno(os.rename, peer / "000004.log", peer / "frame") == errno.EIO
+    assert (peer / "LOG").rename(peer / "LOG.old").read_bytes() == b"onetwo"
 
 
 def test_confirmed_contents_stay_readable(cluster):
@@ -150,8 +204,7 @@ def test_refused_write_of_former_holder_is_a_loss(cluster, fault):
     (peer / "taken").rename(peer / "frame")
 
 
-@pytest.mark.parametrize("redirection", ["", pytest.param(">> partial", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the descriptor is from after the fence"))])
+@pytest.mark.parametrize("redirection", ["", ">> partial"])
 def test_refused_write_is_a_loss_after_write_of_wrapper(cluster, redirection):
     mount = cluster.mounts[2]
     script = f"echo header; echo >&2; read line; echo pixels {redirection}"
@@ -186,7 +239,26 @@ def test_nfs_server_gets_own_report_and_is_refused_only_briefly(cluster):
         assert get_errno(shutil.copyfile, mount / "partial", mount / "frame") == errno.EIO
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a peer's write leaves the file new")
+def test_nfs_server_cannot_copy_to_target_of_refused_rename(cluster):
+    peer, _, mount = cluster.mounts
+    (peer / "staging").mkdir()
+    (peer / "frame").write_bytes(b"good")
+    create_partial_file(cluster, "staging/partial")
+    with RemoteInterpreter(mount / "frame", "rb") as server:
+        server.evaluate_expression(
+            "__import__('pathlib').Path('/proc/self/comm').write_text('ganesha.nfsd')")
+        for source, target in (("staging/partial", "frame"), ("staging/partial", "new"),
+                               ("staging", "shot")):
+            assert server.evaluate_expression(
+                f"__import__('shutil').move('{mount / source}', '{mount / target}')") == "EIO"
+        # One of its threads serves a reader of the partial file, and then another client.
+        assert server.evaluate_expression(
+            f"(file := open('{mount}/staging/partial', 'rb')) and open('{mount}/other', 'wb', 0)"
+            " and file.read()") == "b'head'"
+    assert sorted(os.listdir(peer)) == ["frame", "other", "staging"]
+    assert (peer / "frame").read_bytes() == b"good"
+
+
 def test_log_that_only_peer_has_written_stays_readable(cluster):
     peer, _, mount = cluster.mounts
     with RemoteInterpreter(mount / "log", "ab") as writer:

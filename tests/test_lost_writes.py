@@ -223,6 +223,23 @@ def test_peer_knows_of_stores_that_node_drops_without_returning(cluster, fault):
     assert "node2" in run_wutong("interrupted", peer).stdout
 
 
+@pytest.mark.parametrize("is_synced", [False, True])
+def test_power_loss_under_mapping_of_new_file_is_a_loss_until_msync(cluster, is_synced):
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "tile", "w+b") as mapper:
+        # The duplicate's close removes the buffer mark of the create.
+        assert mapper.evaluate_expression(
+            f"file.truncate(3) and (os.close(os.dup(file.fileno())) or {MAP_FILE})") == "3"
+        assert mapper.evaluate_expression("mapping.write(b'new')") == "3"
+        time.sleep(2.5)  # An unused buffer mark lasts 2 s.
+        if is_synced:
+            assert mapper.evaluate_expression("mapping.flush()") == "None"
+        cut_power(cluster)
+        rename_errno = get_errno(os.rename, peer / "tile", peer / "frame")
+    assert rename_errno == (0 if is_synced else errno.EIO)
+    assert not is_synced or (peer / "frame").read_bytes() == b"new"
+
+
 def test_peer_knows_of_stores_that_node_with_relayed_controller_drops(create_cluster):
     cluster = create_cluster(5, NamespaceCluster)
     peer, mount = cluster.mounts[3:]
@@ -248,6 +265,38 @@ def test_peer_learns_of_write_that_fails_while_node_is_down(cluster):
         cluster.stop_node(2)
     wait_until(lambda: list_lost_paths(peer) == {"/partial"})
     check_no_new_name(peer / "partial")
+
+
+@pytest.mark.parametrize("event", ["stop", "umount", "crash"])
+def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event):
+    peer, _, mount = cluster.mounts
+    (peer / "staging").mkdir()
+    for name in ("replaced", "appended"):
+        (peer / name).write_bytes(b"old")
+    modes = {"staging/created": "wb", "exclusive": "xb", "replaced": "wb", "appended": "ab",
+             "synced": "wb", "rerun": "wb"}
+    with contextlib.ExitStack() as stack:
+        writers = {name: stack.enter_context(RemoteInterpreter(mount / name, mode))
+                   for name, mode in modes.items()}
+        for name in ("staging/created", "appended", "synced", "rerun"):
+            assert writers[name].evaluate_expression("file.write(b'head')") == "4"
+        assert writers["synced"].evaluate_expression("os.fsync(file)") == "None"
+        cluster.restart_node(2)
+        (mount / "closed").write_bytes(b"complete")
+        if event == "crash":
+            cluster.kill_nodes(2)
+        (peer / "rerun").write_bytes(b"complete")
+        if event == "umount":
+            run_wutong("umount", mount)
+            run_wutong("mount", mount, "--config", cluster.get_config_path(2))
+        else:
+            cluster.stop_node(2)
+            cluster.start_node(2)
+        assert writers["replaced"].evaluate_expression("file.write(b'tail')") == "ENOTCONN"
+    for directory in (mount, peer):
+        for name in ("staging/created", "exclusive", "replaced", "staging"):
+            check_errno(errno.EIO, os.rename, directory / name, directory / "frame")
+    wait_until(lambda: list_lost_paths(peer) == {"/staging/created", "/exclusive", "/replaced"})
 
 
 @expect_wrong_errno("no process sees a write to a mount that has ended")
@@ -308,6 +357,27 @@ def test_flushed_file_after_a_sweep_over_open_files_has_no_loss(cluster, fail_no
             assert writer.evaluate_expression(
                 "files[19].write(b'c') and files[19].close()") == "None"
             assert (peer / "frame").read_bytes() == b"a" * flushed_size + b"c"
+
+
+@expect_wrong_errno("no node can tell a paused writer from one that has lost power")
+def test_peer_renames_file_whose_paused_writer_loses_nothing(cluster):
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "log", "wb") as writer:
+        pause_node_after(cluster, writer, "file.write(b'a') + file.write(b'a') == 2",
+                         "bool(os.fsync(file))")
+        try:
+            check_errno(0, os.rename, peer / "log", peer / "log.1")
+        finally:
+            cluster.resume_node(2)
+
+
+@expect_wrong_errno("no request tells a job's log from its partial frame")
+def test_directory_with_complete_frame_and_partial_log_is_published(cluster):
+    peer = cluster.mounts[0]
+    (peer / "staging").mkdir()
+    (peer / "staging/frame").write_bytes(b"good")
+    lose_write(cluster, "staging/render.log")
+    check_errno(0, os.rename, peer / "staging", peer / "shot")
 
 
 @pytest.mark.parametrize("is_node_down", [True, False])
@@ -494,7 +564,6 @@ def test_move_does_not_publish_copy_of_directory_with_partial_file(cluster):
     assert not (peer / "shot/partial").exists()
 
 
-@expect_wrong_errno("nothing tells a copy from the read of a log's or database's confirmed data")
 def test_copy_without_rename_does_not_publish_partial_file(cluster):
     mount = cluster.mounts[2]
     lose_write(cluster, "partial")
@@ -517,13 +586,33 @@ def test_fsync_of_killed_caller_is_no_report(cluster):
             assert sync_file(peer / "partial") == errno.EIO
 
 
-@expect_wrong_errno("the removal of a lock name equals the cleanup of a temporary name")
 def test_release_of_lock_name_reports_dropped_guarded_write(cluster):
+    """The lock is released in any case. A holder that has seen the error gets no second one."""
     mount = cluster.mounts[2]
-    (mount / "counter").write_bytes(b"1")
-    with RemoteInterpreter(mount / "counter") as holder:
-        assert holder.evaluate_expression(
-            "open(f'{path}.lock', 'x').close() or file.write(b'2')") == "1"
+    with (RemoteInterpreter(mount / "unlinked", "wb") as unlinker,
+          RemoteInterpreter(mount / "removed", "wb") as remover,
+          RemoteInterpreter(mount / "reported", "wb") as reported_holder):
+        for holder in (unlinker, reported_holder):
+            assert holder.evaluate_expression(
+                "open(f'{path}.lock', 'x').close() or file.write(b'2')") == "1"
+        assert remover.evaluate_expression("os.mkdir(f'{path}.lock') or file.write(b'2')") == "1"
+        (mount / "unrelated.lock").mkdir()
         crash_and_start(cluster)
-        if (result := holder.evaluate_expression("os.unlink(f'{path}.lock')")) != "EIO":
-            raise WrongErrnoError(f"the release gave {result}, expected EIO")
+        (mount / "unrelated.lock").rmdir()
+        assert unlinker.evaluate_expression("os.unlink(f'{path}.lock')") == "EIO"
+        cluster.restart_node(2)
+        assert remover.evaluate_expression("os.rmdir(f'{path}.lock')") == "EIO"
+        assert reported_holder.evaluate_expression("file.write(b'3')") == "EIO"
+        assert reported_holder.evaluate_expression("os.unlink(f'{path}.lock')") == "None"
+    for name in ("unlinked", "removed", "reported"):
+        (mount / f"{name}.lock").mkdir()
+
+
+@expect_wrong_errno("the removal equals another task's cleanup of a temporary name")
+def test_release_by_another_process_reports_dropped_guarded_write(cluster):
+    mount = cluster.mounts[2]
+    (mount / "counter.lock").mkdir()
+    with RemoteInterpreter(mount / "counter", "wb") as writer:
+        assert writer.evaluate_expression("file.write(b'2')") == "1"
+        crash_and_start(cluster)
+        check_errno(errno.EIO, os.rmdir, mount / "counter.lock")

@@ -106,7 +106,8 @@ struct OpenOptions {
 
 struct OpenedFile {
   HandleId handle = 0;
-  Entry entry;  // After Open, only `entry.attributes` is set.
+  Entry entry;                   // After Open, only `entry.attributes` is set.
+  bool has_lost_writes = false;  // Set only by an Open whose `access` is R_OK.
 };
 
 // Decides, under the file's lock, whether mapped pages may be written back.
@@ -135,7 +136,8 @@ struct WriteRequest {
   // Set for mapped pages, which never extend the file. If their write fails, as it does with
   // outdated ones, so do the file's writable handles.
   std::optional<WritebackCheck> writeback_check;
-  bool is_synchronous = false;  // As with O_DSYNC: the write is durable on return.
+  bool is_synchronous = false;    // As with O_DSYNC: the write is durable on return.
+  bool is_failure_a_loss = true;  // Its failure after a crash or fence gives the file lost writes.
   // For one of several writes that must be contiguous. With the first field, the node keeps the
   // file's lock until EndAppend, or a write without it. With the second, the write fails with EINTR
   // unless the file has this size.
@@ -152,6 +154,9 @@ struct WriteRequest {
 enum class CloseKind : uint8_t {
   kCompleted,    // With a successful close(2).
   kInterrupted,  // Without one, so a file that it was writing may be incomplete.
+  // The same, and its user may outlive the mount, whose end fails each further write unobserved.
+  // The file gets lost writes, unless a peer has changed it since this node did.
+  kDisconnected,
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
@@ -212,7 +217,6 @@ struct CallStatus {
   // Of Open and SyncFile: whether the caller is an NFS server, whose descriptors are not those of
   // its clients.
   std::function<bool()> is_gateway;
-  uint32_t thread_id = 0;  // The caller's.
 };
 
 // Caches above the file system. Each call precedes the release of the lock that covered the data,
@@ -263,8 +267,6 @@ class KernelCache {
   // Whether the changes of `inode` belong to a process that has taken no file lock on it. The loss
   // of such a lock then fails only the handle that had it.
   virtual bool IsWrittenWithoutLock(InodeNumber /*inode*/) const { return false; }
-  // Whether a writer has found the open file empty, and no synchronization has followed.
-  virtual bool LacksConfirmedContents(InodeNumber /*inode*/) const { return false; }
   // A fence has ended the lock of an open file. With `had_file_lock`, its dirty pages must not be
   // written back. InvalidateAll follows.
   virtual void RecordLostLock(InodeNumber /*inode*/, bool /*had_file_lock*/) {}
@@ -275,8 +277,8 @@ class KernelCache {
   // A call is about to wait for the time of a shared `directory`, which has `name` in `parent`.
   virtual void RecordTimeQuery(InodeNumber /*directory*/, InodeNumber /*parent*/,
                                std::string_view /*name*/) {}
-  // The file has entered or left FileSystem::ListRefusedFiles.
-  virtual void RecordRefusal(InodeNumber /*inode*/, bool /*is_refused*/) {}
+  // The file has left FileSystem::ListRefusedFiles.
+  virtual void RecordEndedRefusal(InodeNumber /*inode*/) {}
   // A crash has failed `handle`. Its refused writes do not affect a file that has been truncated to
   // size 0 after `failure_version`.
   virtual void RecordFailedHandle(HandleId /*handle*/, Version /*failure_version*/) {}
@@ -386,10 +388,13 @@ class FileSystem {
   virtual bool HasOnlyFlushedWriters(InodeNumber inode) const = 0;
   // Whether the file's inode may have a buffer mark, although no accepted write depends on it.
   virtual bool HasUnusedMark(InodeNumber inode) const = 0;
+  // A mapping of the writable `handle` is about to get pages, into which it can store without a
+  // request. If this node is changing the file, that has a buffer mark until the next flush.
+  virtual Task<> MarkMappedFile(HandleId /*handle*/) { co_return; }
   // The files that have a loss of writes which their inode does not show yet.
   virtual std::vector<InodeNumber> ListPendingLosses() const = 0;
-  // The files that cannot be opened read-only while they have lost writes, because a rename or link
-  // has failed.
+  // The files that cannot be opened read-only while they are empty and have lost writes, because a
+  // crash of this node has failed their writer.
   virtual std::set<InodeNumber> ListRefusedFiles() const = 0;
   // Flushes and ends the handle.
   virtual Task<> Close(HandleId handle, CloseKind kind = CloseKind::kCompleted) = 0;

@@ -161,12 +161,9 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<Entry>> Link(InodeNumber inode, InodeNumber parent, std::string name,
                            const CallStatus* call) override {
-    const Result<Entry> entry =
-        co_await runner_.RunUpdate<Entry>(call, [&](Session& session, auto& pending) {
-          return LinkInode(session, inode, parent, name, pending);
-        });
-    if (!entry) RecordFailedNaming(entry.error(), call);
-    co_return entry;
+    co_return co_await runner_.RunUpdate<Entry>(call, [&](Session& session, auto& pending) {
+      return LinkInode(session, inode, parent, name, pending);
+    });
   }
 
   Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode,
@@ -221,7 +218,6 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           co_await AppendMoveRefreshes(session, request, refreshes);
           co_return co_await RenameEntry(session, request, pending);
         });
-    if (!outcome) RecordFailedNaming(outcome.error(), call);
     if (outcome && !refreshes.empty()) {
       if (request.prepare_peer_wait) request.prepare_peer_wait();
       std::ignore = co_await runner_.Run<void>(
@@ -313,6 +309,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     // The write-back of a shared mapping names no caller, so its open stands for the change.
     const bool is_mappable = options.is_writable && (options.access & R_OK) != 0;
     const CallStatus* const change_call = options.truncates || is_mappable ? call : nullptr;
+    bool has_lost_writes = false;
     const Result<Attributes> attributes = co_await runner_.Run<Attributes>(
         [&](Session& session) -> Task<Result<Attributes>> {
           // Writes that a fence dropped while this call waited are not this handle's.
@@ -328,14 +325,6 @@ class SharedDiskFileSystem final : public NodeFileSystem {
               cached && cached->next_open_time > session.loop.GetTime()) {
             co_await Sleep(cached->next_open_time - session.loop.GetTime());
           }
-          // If a crash has aborted the rename of this directory, this refuses its partial files.
-          if (options.access == R_OK && session.lost_writes.IsRefused(inode, call)) {
-            const std::shared_ptr<CachedInode> known = session.inodes.Find(inode);
-            if (!known || known->inode.IsDirectory()) {
-              const Result<> result = co_await session.loss_index.CheckDirectory(inode);
-              if (!result) RecordFailedNaming(result.error(), call);
-            }
-          }
           // Archivers compare the times from before and after their listing.
           if (IsSharedDirectory(session, inode)) co_await SettleForListing(session, inode);
           const LockedInode locked =
@@ -343,8 +332,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           CO_TRY(CheckAccess(call, *locked.cached, options.access));
           CO_TRY(CheckNotAbandoned(change_call));
           CO_TRY(CheckContentsAreCurrent(session, inode, locked.GetInode()));
-          if (options.access == R_OK)
-            CO_TRY(session.lost_writes.CheckMayCopy(*locked.cached, call));
+          if (options.access == R_OK) {
+            const uint64_t size = MakeAttributes(session, locked).status.size;
+            has_lost_writes =
+                CO_TRY(session.lost_writes.CheckReadOnlyOpen(*locked.cached, size, call));
+          }
           handle.is_directory = locked.GetInode().IsDirectory();
           session.membership.GetScope().Spawn(session.PinOpenFile(inode));
           if (!options.is_writable && !handle.is_directory) {
@@ -354,7 +346,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           co_return MakeAttributes(session, locked);
         },
         change_call);
-    if (attributes) co_return OpenedFile{id, {*attributes}};
+    if (attributes) co_return OpenedFile{id, {*attributes}, has_lost_writes};
     co_await UnlockProgram(id, *handle.file);
     // A refused caller gets here without a session, or before the file's revalidation.
     std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
@@ -398,6 +390,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
       handle->file->FailWritableHandles(GetPosixErrno(offset.error()));
       co_await StoreLoss(handle->file->inode,
                          [&] { return request.writeback_check->page_version; });
+    } else if (!request.is_failure_a_loss) {
+      co_return offset;
     } else if (handle->has_lost_lock && !handle->is_writable &&
                !std::exchange(handle->has_refused_write, true)) {
       // A writer from before the node's crash. Many ignore the error of their last write.
@@ -541,6 +535,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
            !table.GetPendingLosses().contains(inode);
   }
 
+  Task<> MarkMappedFile(HandleId id) override {
+    // The read of the pages reports the failure of the handle.
+    std::ignore = co_await RunOnHandle<void>(id, [](Session& session, Handle& handle) {
+      return session.lost_writes.MarkMappedFile(*handle.file);
+    });
+  }
+
   std::vector<InodeNumber> ListPendingLosses() const override {
     const auto inodes = runner_.GetOpenFiles().GetPendingLosses() | std::views::keys;
     return {inodes.begin(), inodes.end()};
@@ -559,6 +560,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
       // Writes through a shared mapping arrive after the last flush. A failure fails the handle.
       if (handle->file->NeedsFlush())
         std::ignore = co_await session.write_back.Flush(*handle->file);
+      if (kind == CloseKind::kDisconnected) {
+        std::ignore = co_await session.lost_writes.RecordDisconnection(*handle->file);
+        kind = CloseKind::kInterrupted;
+      }
       RemoveHandle(id, handle->CheckUsable() ? kind : CloseKind::kInterrupted);
       co_return {};
     });
@@ -665,12 +670,6 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
  private:
-  void RecordFailedNaming(const Error& error, const CallStatus* call) {
-    if (Session* session = runner_.GetSession(); session != nullptr && error.posix_errno == EIO) {
-      session->lost_writes.RecordRefusedCaller(call);
-    }
-  }
-
   Task<Result<InodeNumber>> Remove(InodeNumber parent, std::string name, bool expects_directory,
                                    const CallStatus* call) {
     co_return co_await runner_.RunUpdate<InodeNumber>(call, [&](Session& session, auto& pending) {

@@ -355,6 +355,7 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
     }
     co_return MakePosixError(EACCES);
   }
+  if (copy_guard_.IsActive()) CO_TRY(co_await copy_guard_.CheckRequest(request));
   const uint32_t opcode = request.header.opcode;
   const std::optional<fs::HandleId> written_handle = FindWrittenHandle(request);
   FileWriters& writers = handles_.GetWriters();
@@ -393,6 +394,7 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
   if (closed_handle || opcode == FUSE_SETLK || opcode == FUSE_SETLKW || opcode == FUSE_FLUSH) {
     handles_.RecordUnlock(request.inode);
   }
+  if (!result && GetPosixErrno(result.error()) == EIO) co_await copy_guard_.RecordFailure(request);
   co_return result;
 }
 

@@ -78,9 +78,6 @@ class RequestDispatcher final : public fs::KernelCache {
   bool IsWrittenWithoutLock(fs::InodeNumber inode) const override {
     return handles_.GetWriters().IsWrittenWithoutLock(inode);
   }
-  bool LacksConfirmedContents(fs::InodeNumber inode) const override {
-    return context_.state.crash_state.unconfirmed_files.FindRecord(inode) != nullptr;
-  }
   void RequestAppendEnd(fs::InodeNumber inode) override { context_.appends.RequestEnd(inode); }
   void InvalidateInode(fs::InodeNumber inode) override;
   void InvalidateAbsences(fs::InodeNumber directory) override;
@@ -95,7 +92,7 @@ class RequestDispatcher final : public fs::KernelCache {
   Task<> WaitForInodeInvalidation(fs::InodeNumber inode) override;
   void RecordBufferMark(fs::InodeNumber inode) override { handles_.MirrorFlushState(inode); }
   void RecordStoredLoss(fs::InodeNumber inode) override;
-  void RecordRefusal(fs::InodeNumber inode, bool is_refused) override;
+  void RecordEndedRefusal(fs::InodeNumber inode) override;
   void RecordFailedHandle(fs::HandleId handle, Version failure_version) override;
   void RecordLostLock(fs::InodeNumber inode, bool had_file_lock) override;
   void RecordTimeQuery(fs::InodeNumber directory, fs::InodeNumber parent,
@@ -136,7 +133,8 @@ class RequestDispatcher final : public fs::KernelCache {
   UnlinkBatchHandler unlinks_{context_};
   IntrusiveList<Request> unanswered_requests_;
   FileLockHandlers file_locks_{context_, handles_, holders_, barrier_, unanswered_requests_};
-  OpenHandlers opens_{context_, handles_, overlay_, file_locks_};
+  CopyGuard copy_guard_{context_};
+  OpenHandlers opens_{context_, handles_, overlay_, file_locks_, copy_guard_};
   CreatePrefetcher create_prefetcher_{context_, unanswered_requests_};
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   int64_t& aborted_count_ = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");

@@ -214,6 +214,9 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
     co_return fs::Privileges();
   }
   Task<> ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) override;
+  Task<std::optional<uint64_t>> CountReadCalls(ThreadId /*thread_id*/) override {
+    co_return std::nullopt;
+  }
   Task<ExitFailure> ReadExitFailure(uint32_t /*pid*/) override { co_return ExitFailure::kNone; }
   Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> /*thread_ids*/) override {
     co_return {};

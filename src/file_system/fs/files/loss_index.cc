@@ -65,17 +65,14 @@ Task<Result<>> LossIndex::CheckDirectory(InodeNumber directory) {
       if ((co_await InspectFile(number)).contains(directory)) contained_files.insert(number);
     }
   }
-  bool has_loss = false;
   for (const InodeNumber number : contained_files) {
     // A node that has returned from a fence stores its buffer before it gives up the lock.
     const Result<LockedInode> locked = co_await LockInodeForRead(session_, number);
     if (!locked || session_.lost_writes.CheckNoLoss(*locked->cached)) continue;
-    session_.lost_writes.RecordRefusal(number);
-    has_loss = true;
+    co_return session_.lost_writes.RefuseCall("rename", directory,
+                                              "contains a file with lost writes");
   }
-  if (!has_loss) co_return {};
-  co_return session_.lost_writes.RefuseCall("rename", directory,
-                                            "contains a file with lost writes");
+  co_return {};
 }
 
 Task<> LossIndex::AnnounceRecord(BlockNumber number) {

@@ -11,11 +11,6 @@
 namespace wutong::fs {
 namespace {
 
-// Another process's copy after a failed rename has begun by then.
-constexpr Duration kRefusalTimeout = 4s;
-
-uint32_t GetThreadId(const CallStatus* call) { return call != nullptr ? call->thread_id : 0; }
-
 bool IsGateway(const CallStatus* call) {
   return call != nullptr && call->is_gateway && call->is_gateway();
 }
@@ -44,8 +39,6 @@ bool AffectsContents(const PendingLoss& loss, const Inode& inode) {
 }
 
 }  // namespace
-
-LostWrites::LostWrites(Session& session) : session_(session), start_time_(session.loop.GetTime()) {}
 
 void LostWrites::AddBufferMark(Change& change, CachedInode& cached, OpenFile& file) {
   ConvertForeignMark(cached);
@@ -80,9 +73,25 @@ Task<LostWrites::MarkPin> LostWrites::PinDurableMark(CachedInode& cached, OpenFi
   co_return pin;
 }
 
+// Taking X for each fault would make the mappings of two nodes drop one another's pages.
+Task<Result<>> LostWrites::MarkMappedFile(OpenFile& file) {
+  const auto needs_mark = [&] {
+    return !file.is_mark_for_mapping && file.has_write_mark && !file.is_synced &&
+           file.fence_state == FenceState::kCurrent &&
+           (session_.locks.GetRights(file.inode) & lock::kModeX) == lock::kModeX;
+  };
+  if (!needs_mark()) co_return {};
+  co_await session_.log.WaitForCapacity();
+  if (!needs_mark()) co_return {};
+  const LockedInode locked = CO_TRY(co_await LockInode(session_, {file.inode, lock::kModeX}));
+  const MarkPin pin = co_await PinDurableMark(*locked.cached, file);
+  file.is_mark_for_mapping = true;
+  co_return {};
+}
+
 bool LostWrites::RemoveBufferMark(Inode& inode, OpenFile& file) {
   // Until a pending loss is stored, the mark shows it to peers.
-  if (!file.buffer_mark.NeedsRemoval() || file.mark_pin_count > 0 ||
+  if (!file.buffer_mark.NeedsRemoval() || file.mark_pin_count > 0 || file.is_mark_for_mapping ||
       session_.open_files.GetPendingLosses().contains(file.inode)) {
     return false;
   }
@@ -126,8 +135,13 @@ void LostWrites::RecordLoss(InodeNumber inode, PendingLoss loss) {
 
 Task<Result<>> LostWrites::RecordRefusedWrite(Handle& handle) {
   const OpenFile& file = *handle.file;
-  const Version fence_version = handle.failure_version;
-  if (fence_version == 0) co_return {};
+  const cluster::Membership& membership = session_.membership;
+  // A former holder can have opened the file since the fence.
+  const Version fence_version =
+      handle.failure_version != 0
+          ? handle.failure_version
+          : GetFenceVersion(membership.GetMap().nodes.at(membership.GetNodeId()));
+  if (handle.failure_version == 0 && fence_version == UINT64_MAX) co_return {};
   LockedInode locked = CO_TRY(co_await LockInodeForRead(session_, file.inode));
   handle.has_refused_write = true;
   if (file.peer_version > fence_version ||
@@ -136,11 +150,23 @@ Task<Result<>> LostWrites::RecordRefusedWrite(Handle& handle) {
   }
   if (!HasLoss(*locked.cached)) RecordLoss(file.inode, {.data_version = fence_version});
   locked = LockedInode();
-  const KernelCache* const cache = session_.kernel_cache;
-  if (cache != nullptr && cache->LacksConfirmedContents(file.inode)) {
-    RecordRefusal(file.inode, /*affects_all_threads=*/true);
-  }
   co_await WaitUntilStored(file.inode);
+  co_return {};
+}
+
+Task<Result<>> LostWrites::RecordDisconnection(OpenFile& file) {
+  LockedInode locked = CO_TRY(co_await LockInodeForRead(session_, file.inode));
+  const Inode& inode = locked.GetInode();
+  if (inode.status.link_count == 0 || inode.data_version > file.known_data_version ||
+      HasLoss(*locked.cached)) {
+    co_return {};
+  }
+  RecordLoss(file.inode, {.data_version = inode.data_version, .is_listed = true});
+  locked = LockedInode();
+  co_await WaitUntilStored(file.inode);
+  // These two make one entry, in a record that LossIndex reads.
+  session_.write_marks.RecordInterruption(file);
+  session_.write_marks.ListFile(file.inode);
   co_return {};
 }
 
@@ -184,43 +210,23 @@ Result<> LostWrites::CheckNoLoss(const CachedInode& cached) const {
   return RefuseCall("rename or link", cached.number, "has lost writes");
 }
 
-void LostWrites::RecordRefusal(InodeNumber inode, bool affects_all_threads) {
-  const bool is_first = session_.open_files.GetRefusedInodes().insert(inode).second;
-  Refusal& refusal = refusals_[inode];
-  refusal = {session_.loop.GetTime(),
-             affects_all_threads || (!is_first && refusal.affects_all_threads)};
-  if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordRefusal(inode, true);
-}
-
-void LostWrites::RecordRefusedCaller(const CallStatus* call) {
-  refused_thread_ids_.insert(GetThreadId(call));
-}
-
-bool LostWrites::IsRefused(InodeNumber inode, const CallStatus* call) const {
-  if (!session_.open_files.GetRefusedInodes().contains(inode)) return false;
-  const auto found = refusals_.find(inode);
-  const Refusal refusal = found != refusals_.end() ? found->second : Refusal{start_time_};
-  return session_.loop.GetTime() < refusal.time + kRefusalTimeout ||
-         ((refusal.affects_all_threads || refused_thread_ids_.contains(GetThreadId(call))) &&
-          !IsGateway(call));
-}
-
-Result<> LostWrites::CheckMayCopy(const CachedInode& cached, const CallStatus* call) {
+Result<bool> LostWrites::CheckReadOnlyOpen(const CachedInode& cached, uint64_t size,
+                                           const CallStatus* call) {
+  const bool has_loss = HasLoss(cached);
   std::set<InodeNumber>& refused_inodes = session_.open_files.GetRefusedInodes();
-  if (!refused_inodes.contains(cached.number)) return {};
-  if (HasLoss(cached)) {
-    if (!IsRefused(cached.number, call)) return {};
-    return RefuseCall("open", cached.number,
-                      "has lost writes, so this node permits no copy; read it on another node");
+  if (!refused_inodes.contains(cached.number)) return has_loss;
+  if (size == 0) {
+    // An NFS server opens a file for each GETATTR.
+    if (has_loss && !IsGateway(call)) {
+      TRY(RefuseCall("open", cached.number, "is empty because it has lost writes"));
+    }
+    // The next write through a failed handle is a loss. One of the handles is the caller's.
+    const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
+    if (has_loss || (file && file->last_drop_number > 0 && file->handle_count > 1)) return has_loss;
   }
-  // The next write through a failed handle is a loss. One of the handles is the caller's.
-  const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
-  if (file && file->last_drop_number > 0 && file->handle_count > 1) return {};
   refused_inodes.erase(cached.number);
-  refusals_.erase(cached.number);
-  if (refused_inodes.empty()) refused_thread_ids_.clear();
-  if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordRefusal(cached.number, false);
-  return {};
+  if (session_.kernel_cache != nullptr) session_.kernel_cache->RecordEndedRefusal(cached.number);
+  return has_loss;
 }
 
 Result<> LostWrites::RefuseCall(std::string_view operation, InodeNumber inode,

@@ -23,7 +23,7 @@ class LostWrites {
   };
   using MarkPin = std::unique_ptr<OpenFile, MarkUnpinner>;
 
-  explicit LostWrites(Session& session);
+  explicit LostWrites(Session& session) : session_(session) {}
 
   // Marks `cached` in `change`, which logs it.
   void AddBufferMark(Change& change, CachedInode& cached, OpenFile& file);
@@ -31,6 +31,8 @@ class LostWrites {
   bool HasDurableMark(const CachedInode& cached, const OpenFile& file) const;
   // The caller has pinned X. HasDurableMark holds until the result is destroyed.
   Task<MarkPin> PinDurableMark(CachedInode& cached, OpenFile& file);
+  // Implements FileSystem::MarkMappedFile.
+  Task<Result<>> MarkMappedFile(OpenFile& file);
   // Removes the mark from `inode`, which the caller logs together with the end of the buffer.
   // Returns whether `inode` has changed.
   bool RemoveBufferMark(Inode& inode, OpenFile& file);
@@ -41,9 +43,11 @@ class LostWrites {
 
   // This node has dropped writes to the file. Stores that in the background.
   void RecordLoss(InodeNumber inode, PendingLoss loss);
-  // A write through the writable `handle` has failed with EIO. That is a loss if the handle is from
-  // before a fence, unless a peer has changed the file since, as the next holder of a lock does.
+  // A write through the writable `handle` has failed with EIO. That is a loss, unless a peer has
+  // changed the file since this node's fence, as the next holder of a lock does.
   Task<Result<>> RecordRefusedWrite(Handle& handle);
+  // See CloseKind::kDisconnected.
+  Task<Result<>> RecordDisconnection(OpenFile& file);
   // Stores the losses that an earlier incarnation or process has recorded, and from then on the
   // CrashReports on the files of which this node is the lock master.
   void ResumePendingLosses();
@@ -53,16 +57,10 @@ class LostWrites {
   bool HasStoredLoss(InodeNumber number, const Inode& inode) const;
   // For rename and link: fails with EIO if the file has lost writes.
   Result<> CheckNoLoss(const CachedInode& cached) const;
-  // A rename or link has failed for the file. Many programs then copy it instead. Without
-  // `affects_all_threads`, the refusal ends after a few seconds for threads whose call has not
-  // failed, because a database may delete a log that it cannot open.
-  void RecordRefusal(InodeNumber inode, bool affects_all_threads = false);
-  // A rename or link of `call` has failed with EIO.
-  void RecordRefusedCaller(const CallStatus* call);
-  // An NFS server opens a file for each GETATTR, so it is refused only for a few seconds.
-  bool IsRefused(InodeNumber inode, const CallStatus* call) const;
-  // For a read-only open: fails with EIO if IsRefused, while the file has lost writes.
-  Result<> CheckMayCopy(const CachedInode& cached, const CallStatus* call);
+  // For a read-only open of a file of `size`: returns whether it has lost writes. Fails with EIO
+  // for an empty file of FileSystem::ListRefusedFiles. No open of a file with data may fail,
+  // because LevelDB and RocksDB delete a log that they cannot open.
+  Result<bool> CheckReadOnlyOpen(const CachedInode& cached, uint64_t size, const CallStatus* call);
   // Logs that `operation` fails because `inode` `reason`, and fails with EIO.
   Result<> RefuseCall(std::string_view operation, InodeNumber inode, std::string_view reason) const;
   // False if the cached inode shows that ReportLoss would return false.
@@ -95,14 +93,6 @@ class LostWrites {
   Session& session_;
   Condition loss_stored_;
   std::map<InodeNumber, Version> report_versions_;  // Of the calls of RecordReportedLoss.
-  const TimePoint start_time_;
-  struct Refusal {
-    TimePoint time;
-    bool affects_all_threads = true;
-  };
-  // Those of an earlier session are absent, and affect all threads.
-  std::map<InodeNumber, Refusal> refusals_;
-  std::set<uint32_t> refused_thread_ids_;
   std::set<InodeNumber> gateway_reports_;  // An fsync of an NFS server has reported their losses.
 };
 

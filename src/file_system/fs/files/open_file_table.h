@@ -124,6 +124,7 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   WriteBuffer buffer;
   BufferMark buffer_mark;
   size_t mark_pin_count = 0;  // Of the writes that rely on the mark, and are not buffered yet.
+  bool is_mark_for_mapping = false;  // See FileSystem::MarkMappedFile.
   Usage usage;
   TimePoint dirty_time;  // When it entered WriteBack's queue.
   UploaderState uploader_state = UploaderState::kIdle;
@@ -247,7 +248,7 @@ class OpenFileTable {
   InterruptionBacklog& GetInterruptionBacklog() { return interruption_backlog_; }
   std::map<InodeNumber, PendingLoss>& GetPendingLosses() { return pending_losses_; }
   const std::map<InodeNumber, PendingLoss>& GetPendingLosses() const { return pending_losses_; }
-  // See LostWrites::RecordRefusal.
+  // See FileSystem::ListRefusedFiles.
   std::set<InodeNumber>& GetRefusedInodes() { return refused_inodes_; }
   const std::set<InodeNumber>& GetRefusedInodes() const { return refused_inodes_; }
 

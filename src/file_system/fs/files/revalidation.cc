@@ -78,6 +78,7 @@ Task<> RevalidateOpenFiles(Session& session) {
     session.membership.GetScope().Spawn(session.PinOpenFile(file->inode));
     RestoreProgramLocks(session, *file);
     session.write_marks.RestoreMark(*file);
+    file->is_mark_for_mapping = false;
     if (file->fence_state != FenceState::kCurrent) {
       session.membership.GetScope().Spawn(RevalidateFile(session, file, completed));
     } else if (file->buffer_mark.NeedsRemoval()) {

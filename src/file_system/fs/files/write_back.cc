@@ -219,6 +219,8 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
 
 Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
   predictor_.EndPeriod(cached.number);
+  if (const auto file = session_.open_files.FindFile(cached.number))
+    file->is_mark_for_mapping = false;
   for (;; co_await Sleep(kSpaceRetryInterval)) {
     const Result<> result = co_await Commit(cached);
     if (result) co_return session_.lost_writes.RemoveIdleBufferMark(cached);
@@ -231,6 +233,7 @@ Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
 Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind kind) {
   co_await WaitForRevalidation(file.inode);
   CHECK(file.fence_state == FenceState::kCurrent);
+  file.is_mark_for_mapping = false;
   if (kind == FlushKind::kRequested) predictor_.EndPeriod(file.inode);
   std::optional<BlockNumber> final_bucket;  // Has the name under which peers will open the file.
   if (const UnflushedName* name = file.unflushed_name.get();

@@ -20,13 +20,6 @@ bool HasCrashedWriter(const OpenFileTable& table, const OpenFile& file) {
 }  // namespace
 
 Task<Result<bool>> NamingFlush::FlushFile(NameLocks& names, CachedInode& cached) {
-  const InodeNumber number = cached.number;
-  const Result<bool> result = co_await FlushAndCheckFile(names, cached);
-  if (!result) session_.lost_writes.RecordRefusal(number);
-  co_return result;
-}
-
-Task<Result<bool>> NamingFlush::FlushAndCheckFile(NameLocks& names, CachedInode& cached) {
   const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
   if (file) CO_TRY(file->CheckNoDroppedChanges());  // Its error names the cause.
   CO_TRY(session_.lost_writes.CheckNoLoss(cached));

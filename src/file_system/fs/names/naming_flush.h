@@ -17,8 +17,6 @@ class NamingFlush {
   Task<Result<bool>> FlushFile(NameLocks& names, CachedInode& cached);
 
  private:
-  Task<Result<bool>> FlushAndCheckFile(NameLocks& names, CachedInode& cached);
-
   Session& session_;
   std::set<InodeNumber> flushed_inodes_;
 };

@@ -111,7 +111,8 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request, LockHolders& holders)
       .offset = arguments.offset,
       .data = std::move(request.write_data),
       .clears_set_id_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
-      .is_synchronous = (arguments.flags & O_DSYNC) != 0};
+      .is_synchronous = (arguments.flags & O_DSYNC) != 0 || file->is_diagnostic_log,
+      .is_failure_a_loss = !file->is_diagnostic_log};
   // A write that crosses the size limit is short. One that starts there fails.
   if (arguments.offset < fs::kMaxFileSize && arguments.size > fs::kMaxFileSize - arguments.offset) {
     write.data = write.data.Slice(0, fs::kMaxFileSize - arguments.offset);
@@ -123,7 +124,8 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request, LockHolders& holders)
   } else {
     const bool has_owner = (arguments.write_flags & FUSE_WRITE_LOCKOWNER) != 0;
     file->writer.RecordWrite(has_owner ? std::optional(arguments.lock_owner) : std::nullopt);
-    if (write.is_synchronous) handles_.MirrorWriterState(arguments.fh);
+    const bool is_synchronous = write.is_synchronous;
+    if (is_synchronous) handles_.MirrorWriterState(arguments.fh);
     // The kernel raises its size only after the last request of a large write.
     file->record->RecordCall(request.call, KernelInode::Effect::kChangesSize);
     file->record->ExchangeFailedWriter(request.call->thread_id);
@@ -133,12 +135,11 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request, LockHolders& holders)
         file->is_direct ? WriteDirectly(request, *file, std::move(write), arguments.offset)
                         : WriteThroughCache(request, *file, std::move(write), arguments.offset);
     size = CO_TRY(co_await task);
-    if ((arguments.flags & O_DSYNC) != 0) handles_.RecordConfirmedContents(file->inode);
+    if (is_synchronous) handles_.RecordConfirmedContents(file->inode);
     file->record->RecordGrowth(arguments.offset + size);
     if (!request.status.is_abandoned) file->record->ExchangeFailedWriter(std::nullopt);
     RecordInodeChange(context_, request, file->inode, request.node);
   }
-  handles_.RecordUnconfirmedWrite(file->inode);
   handles_.MirrorFlushState(file->inode);
   request.SendReply(fuse_write_out{.size = static_cast<uint32_t>(size)});
   co_return Result<>{};
@@ -303,6 +304,7 @@ Result<uint64_t> FileHandlers::RecordWriteResult(HandleTable::OpenFile& file, si
     file.is_dirty = true;
     written_bytes_ += size;
   } else {
+    file.has_unreported_loss = false;
     handles_.ReportWriteFailure("write", file.inode, offset.error());
   }
   return offset;
@@ -428,6 +430,7 @@ Task<Result<>> FileHandlers::FlushFile(HandleTable::OpenFile& file, std::string_
   const Result<> result = co_await flush;
   handles_.MirrorFlushState(file.inode);
   if (!result) {
+    file.has_unreported_loss = false;
     handles_.ReportWriteFailure(operation, file.inode, result.error());
     co_return result;
   }

@@ -6,19 +6,16 @@
 #include "fuse/pages/mapped_stores.h"
 
 namespace wutong::fuse {
-namespace {
-
-// A write of this age must be durable, so it must stay readable: LevelDB deletes a log that it
-// cannot open.
-constexpr Duration kDurableWriteAge = 5s;
-
-}  // namespace
 
 void HandleTable::CloseAllHandles(TaskScope& scope) {
   std::vector<Task<>> closes;
   closes.reserve(files_.size());
   for (const auto& [handle, file] : files_) {
-    closes.push_back(CloseHandle(handle, fs::CloseKind::kInterrupted));
+    // A gateway keeps complete files open, and its clients repeat the writes that fail.
+    const bool is_unfinished = file.needs_flush && IsNewFile(file.inode) &&
+                               !context_.processes.IsGateway(file.opener_process_id);
+    closes.push_back(CloseHandle(
+        handle, is_unfinished ? fs::CloseKind::kDisconnected : fs::CloseKind::kInterrupted));
   }
   for (Task<>& task : closes) scope.Spawn(std::move(task));
 }
@@ -87,6 +84,7 @@ void HandleTable::MirrorHandle(fs::HandleId handle, bool is_directory,
                         .is_writable = file.mode.is_writable,
                         .is_direct = file.is_direct,
                         .is_program = file.is_program,
+                        .is_diagnostic_log = file.is_diagnostic_log,
                         .needs_flush = file.needs_flush});
   MirrorFlushState(file.inode);
   MirrorWriterState(handle);
@@ -120,25 +118,18 @@ void HandleTable::MirrorFlushState(fs::InodeNumber inode) {
 }
 
 void HandleTable::RecordEmptyFile(fs::InodeNumber inode) {
-  if (writers_.HasFile(inode)) unconfirmed_files_.StoreRecord({inode});
-}
-
-void HandleTable::RecordUnconfirmedWrite(fs::InodeNumber inode) {
-  UnconfirmedFileRecord* const record = unconfirmed_files_.FindRecord(inode);
-  if (record == nullptr || record->expiry_time) return;
-  record->expiry_time = context_.loop.GetTime() + kDurableWriteAge;
-  expiries_.emplace_back(*record->expiry_time, inode);
-  if (expiries_.size() == 1) expiry_scope_.Spawn(ExpireUnconfirmedFiles());
-}
-
-Task<> HandleTable::ExpireUnconfirmedFiles() {
-  for (; !expiries_.empty(); expiries_.pop_front()) {
-    const auto [time, inode] = expiries_.front();
-    const TimePoint now = context_.loop.GetTime();
-    if (now < time) co_await Sleep(time - now);
-    const UnconfirmedFileRecord* const record = unconfirmed_files_.FindRecord(inode);
-    if (record != nullptr && record->expiry_time == time) RecordConfirmedContents(inode);
+  if (writers_.HasFile(inode) && new_inodes_.insert(inode).second) {
+    context_.state.crash_state.new_files.StoreRecord({inode});
   }
+}
+
+void HandleTable::RecordConfirmedContents(fs::InodeNumber inode) {
+  if (new_inodes_.erase(inode) > 0) context_.state.crash_state.new_files.EraseRecord(inode);
+}
+
+void HandleTable::RecordDiagnosticLog(fs::HandleId handle) {
+  files_.at(handle).is_diagnostic_log = true;
+  if (HandleRecord* const record = records_.FindRecord(handle)) record->is_diagnostic_log = true;
 }
 
 void HandleTable::RecordVolatileState(fs::HandleId handle) {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include <deque>
 #include <map>
 #include <memory>
 
@@ -58,7 +57,8 @@ class HandleTable {
   std::vector<SavedOpenFile> SaveHandles() const;
   void RestoreHandle(const SavedOpenFile& saved);
 
-  // These keep the handle's HandleRecord current. Call the first three before the reply.
+  // These keep the handle's HandleRecord current. Call the first four before the reply.
+  void RecordDiagnosticLog(fs::HandleId handle);
   void RecordVolatileState(fs::HandleId handle);
   void RecordLock(fs::HandleId handle);
   void RecordRelease(fs::HandleId handle) { records_.EraseRecord(handle); }
@@ -70,28 +70,25 @@ class HandleTable {
   // Call it before a flush through `handle`, whose writer may then outlive a crash.
   void MirrorWriterState(fs::HandleId handle);
 
-  // These keep the file's UnconfirmedFileRecord current. Call them before the reply.
+  // Whether a writer has found the open file empty or has emptied it, and no fsync or synchronous
+  // write has followed. If the mount ends under that writer, the file has lost writes.
+  bool IsNewFile(fs::InodeNumber inode) const { return new_inodes_.contains(inode); }
+  // Call these before the reply.
   void RecordEmptyFile(fs::InodeNumber inode);
-  void RecordUnconfirmedWrite(fs::InodeNumber inode);
-  void RecordConfirmedContents(fs::InodeNumber inode) { unconfirmed_files_.EraseRecord(inode); }
+  void RecordConfirmedContents(fs::InodeNumber inode);
 
   void ReportWriteFailure(std::string_view operation, fs::InodeNumber inode, const Error& error);
 
  private:
   void MirrorHandle(fs::HandleId handle, bool is_directory, const Request* open_request = nullptr);
-  Task<> ExpireUnconfirmedFiles();
 
   HandlerContext& context_;
   SharedTable<HandleRecord>& records_ = context_.state.crash_state.handles;
-  SharedTable<UnconfirmedFileRecord>& unconfirmed_files_ =
-      context_.state.crash_state.unconfirmed_files;
   std::set<std::pair<fs::InodeNumber, fs::HandleId>> lockers_;  // Of RecordLock.
+  std::set<fs::InodeNumber> new_inodes_;
   std::map<fs::HandleId, OpenFile>& files_ = context_.state.open_files;
   FileWriters writers_{context_.loop, context_.file_system, context_.processes};
   int64_t& failed_write_count_ = context_.loop.GetMetrics().GetValue("fuse_failed_writes_total");
-  std::deque<std::pair<TimePoint, fs::InodeNumber>>
-      expiries_;  // Of `unconfirmed_files_`, in order.
-  TaskScope expiry_scope_{context_.loop};
 };
 
 }  // namespace wutong::fuse

@@ -6,7 +6,6 @@
 #include "fuse/file_locks/removal_admission.h"
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/handlers/replies.h"
-#include "fuse/handover/naming_guard.h"
 #include "fuse/pages/mapped_stores.h"
 #include "fuse/policy/timeouts.h"
 
@@ -513,8 +512,6 @@ Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
   const EntryKey key{request.node, request.arguments.ReadName()};
   RecordKernelCheck(context, request, request.node);
   request.changed_keys = {key};
-  NamingGuard guard(context);
-  guard.AddSources({node});
   co_await WriteBackBeforeNaming(context, {node});
   const fs::Entry entry = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
     return context.file_system.Link(inode, request.inode, key.name, &request.status);
@@ -566,9 +563,14 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolde
                : context.file_system.RemoveDirectory(request.inode, key.name, &request.status);
   });
   if (inode) {
+    // As with a failed unlock, the lock is released. The kernel does not apply this change.
+    if (holders.GetNames().ReportLostGuardedWrites(request.inode, key.name,
+                                                   request.call->thread_id)) {
+      RecordAbortedChange(context, request);
+      request.SendError(EIO);
+    }
     RecordNameChange(context, request, key, *inode);
     RecordLostLink(context, request, *inode, nodes);
-    holders.GetNames().RecordRemovedName(request.inode, key.name);
     request.SendReply();
   }
   if (region_handle) co_await UnlockEnvironment(context, *region_handle);
@@ -620,12 +622,8 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
     RecordKernelCheck(context, request, target_nodes.front(), false);
   }
 
-  NamingGuard guard(context);
-  guard.AddSources(source_nodes);
-  if (is_exchange) guard.AddSources(target_nodes);
   const NodeIdTable::NodeList named_nodes =
       co_await AddFileOfExpiredEntry(context, source, source_nodes);
-  if (named_nodes != source_nodes) guard.AddSources(named_nodes);
   co_await WriteBackBeforeNaming(context, named_nodes);
   if (is_exchange) co_await WriteBackBeforeNaming(context, target_nodes);
   RemovalAdmission admission(context.file_system, holders.GetNames(), request.status,

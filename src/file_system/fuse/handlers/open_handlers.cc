@@ -13,6 +13,8 @@ namespace {
 
 // The threads that open descriptors for write-backs can all be waiting for unavailable files.
 constexpr Duration kWriteBackOpenTimeout = 1s;
+// See OpenFile::is_diagnostic_log.
+constexpr std::string_view kDiagnosticLogName = "LOG";
 
 fs::OpenOptions ParseOpenFlags(uint32_t flags, uint32_t fuse_flags) {
   fs::OpenOptions options{.is_writable = IsWritable(flags),
@@ -80,9 +82,12 @@ Task<Result<std::optional<OpenHandlers::PreparedOpen>>> OpenHandlers::CreateOrOp
     return context_.file_system.Create(request.inode, key.name, inode, &request.status);
   });
   if (created) {
-    co_return PreparedOpen{
-        handles_.RegisterHandle(request, *created, arguments.flags, /*is_created=*/true),
-        created->entry.attributes};
+    const fuse_open_out reply =
+        handles_.RegisterHandle(request, *created, arguments.flags, /*is_created=*/true);
+    if (key.name == kDiagnosticLogName && (arguments.flags & O_ACCMODE) == O_WRONLY) {
+      handles_.RecordDiagnosticLog(reply.fh);
+    }
+    co_return PreparedOpen{reply, created->entry.attributes};
   }
   if (GetPosixErrno(created.error()) != EEXIST || (arguments.flags & O_EXCL) != 0) {
     co_return std::unexpected(created.error());
@@ -123,7 +128,7 @@ Task<Result<OpenHandlers::PreparedOpen>> OpenHandlers::OpenInode(Request& reques
   CO_TRY(opened);
 
   PreparedOpen result{handles_.RegisterHandle(request, *opened, flags, /*is_created=*/false),
-                      opened->entry.attributes};
+                      opened->entry.attributes, opened->has_lost_writes};
   const HandleTable::FileCall file = handles_.BeginCall(opened->handle);
   const InodePointer& record = file->record;
   if (!record) co_return result;
@@ -169,6 +174,7 @@ Task<Result<>> OpenHandlers::HandleOpen(Request& request) {
       co_await OpenInode(request, request.inode, arguments.flags, arguments.open_flags);
   if (is_mappable) context_.kernel.RemoveMappableHandle(request.node);
   const fuse_open_out reply = CO_TRY(opened).reply;
+  if (opened->has_lost_writes) co_await copy_guard_.AddSource(request, reply.fh);
   if (context_.shared_memory_files.NeedsHandleLock(request.header.nodeid)) {
     CO_TRY(co_await LockSharedMemory(request, reply.fh));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/handlers/copy_guard.h"
 #include "fuse/handlers/file_lock_handlers.h"
 #include "fuse/handlers/handle_table.h"
 #include "fuse/pages/write_overlay.h"
@@ -10,8 +11,12 @@ namespace wutong::fuse {
 class OpenHandlers {
  public:
   OpenHandlers(HandlerContext& context, HandleTable& handles, WriteOverlay& overlay,
-               FileLockHandlers& file_locks)
-      : context_(context), handles_(handles), overlay_(overlay), file_locks_(file_locks) {}
+               FileLockHandlers& file_locks, CopyGuard& copy_guard)
+      : context_(context),
+        handles_(handles),
+        overlay_(overlay),
+        file_locks_(file_locks),
+        copy_guard_(copy_guard) {}
 
   Task<Result<>> HandleCreate(Request& request);
   // OPEN and OPENDIR.
@@ -23,6 +28,7 @@ class OpenHandlers {
   struct PreparedOpen {
     fuse_open_out reply;
     fs::Attributes attributes;
+    bool has_lost_writes = false;
   };
 
   // Opens an existing inode. Send the reply without suspending.
@@ -38,6 +44,7 @@ class OpenHandlers {
   HandleTable& handles_;
   WriteOverlay& overlay_;
   FileLockHandlers& file_locks_;
+  CopyGuard& copy_guard_;
 };
 
 }  // namespace wutong::fuse

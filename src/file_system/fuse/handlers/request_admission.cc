@@ -12,7 +12,6 @@ RequestAdmission::RequestAdmission(HandlerContext& context, FormerHolders& holde
                                    Request& request, std::optional<fs::HandleId> handle)
     : context_(context), holders_(holders), request_(request), handle_(handle) {
   request.status.admission = this;
-  request.status.thread_id = request.header.pid;
 }
 
 bool RequestAdmission::IsCurrent() const {

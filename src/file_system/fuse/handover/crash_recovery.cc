@@ -67,10 +67,8 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
                                            file.has_ambiguous_name, /*is_removed_locally=*/false,
                                            file.needs_handle_lock);
   }
-  std::set<fs::InodeNumber> unconfirmed_inodes;
-  for (const UnconfirmedFileRecord& file : memory.unconfirmed_files.ListRecords()) {
-    if (!file.expiry_time) unconfirmed_inodes.insert(file.key);
-  }
+  std::set<fs::InodeNumber> new_inodes;
+  for (const FlushedFileRecord& file : memory.new_files.ListRecords()) new_inodes.insert(file.key);
   for (const HandleRecord& handle : ListKernelHandles(memory, unanswered_uniques)) {
     saved.open_files.push_back({.handle = handle.key,
                                 .inode = handle.inode,
@@ -84,7 +82,8 @@ SavedHandlers RecoverHandlers(const CrashMemory& memory,
                                 .is_direct = handle.is_direct,
                                 .writer = RecoverWriterState(handle),
                                 .is_program = handle.is_program,
-                                .is_unconfirmed = unconfirmed_inodes.contains(handle.inode)});
+                                .is_new_file = new_inodes.contains(handle.inode),
+                                .is_diagnostic_log = handle.is_diagnostic_log});
   }
   for (const LargeFileRecord& file : memory.large_files.ListRecords()) {
     saved.large_files.push_back(FuseNodeId{file.key});
@@ -125,7 +124,15 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
   const std::set<fs::InodeNumber> resumable_inodes = ListResumableFiles(memory);
   std::map<fs::InodeNumber, fs::SavedFile> files;
   std::set<fs::InodeNumber> changed_inodes;  // Includes the directories of created files.
-  for (const HandleRecord& handle : ListKernelHandles(memory, unanswered_uniques)) {
+  fs::SavedFiles saved{.last_handle_id = memory.last_handle,
+                       .crashed_incarnation = memory.incarnation};
+  const std::vector<HandleRecord> handles = ListKernelHandles(memory, unanswered_uniques);
+  std::set<ThreadId> locker_ids;
+  for (const HandleRecord& handle : handles) {
+    if (handle.has_volatile_state && handle.needs_flush)
+      locker_ids.insert(handle.opener_process_id);
+  }
+  for (const HandleRecord& handle : handles) {
     const bool is_failed_writer = handle.needs_flush && (!resumable_inodes.contains(handle.inode) ||
                                                          lost_inodes.contains(handle.inode));
     files[handle.inode].handles.push_back(
@@ -137,9 +144,10 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
          .failure_version = handle.failure_version});
     if (!is_failed_writer) continue;
     changed_inodes.insert({handle.inode, handle.directory});
+    // Its job has outlived the crash, and may ignore its errors and copy the file off the mount.
+    // But a database, which has a lock, does not start if it cannot open its empty log.
+    if (!locker_ids.contains(handle.opener_process_id)) saved.refused_inodes.insert(handle.inode);
   }
-  fs::SavedFiles saved{.last_handle_id = memory.last_handle,
-                       .crashed_incarnation = memory.incarnation};
   saved.pending_losses.emplace();
   for (const fs::InodeNumber inode : lost_inodes) (*saved.pending_losses)[inode] = {};
   for (const LostFileRecord& file : memory.pending_losses.ListRecords()) {
@@ -147,12 +155,6 @@ fs::SavedFiles RecoverFiles(const CrashMemory& memory, const std::set<uint64_t>&
   }
   for (const LostFileRecord& file : memory.refused_files.ListRecords()) {
     saved.refused_inodes.insert(file.key);
-  }
-  // The job of such a writer has outlived the crash, and may ignore its errors and copy the file.
-  for (const UnconfirmedFileRecord& file : memory.unconfirmed_files.ListRecords()) {
-    if (!resumable_inodes.contains(file.key) || lost_inodes.contains(file.key)) {
-      saved.refused_inodes.insert(file.key);
-    }
   }
   for (auto& [inode, file] : files) {
     file.inode = inode;
@@ -183,13 +185,8 @@ void RequestDispatcher::RecordStoredLoss(fs::InodeNumber inode) {
   context_.state.crash_state.pending_losses.EraseRecord(inode);
 }
 
-void RequestDispatcher::RecordRefusal(fs::InodeNumber inode, bool is_refused) {
-  SharedTable<LostFileRecord>& files = context_.state.crash_state.refused_files;
-  if (is_refused) {
-    files.StoreRecord({inode});
-  } else {
-    files.EraseRecord(inode);
-  }
+void RequestDispatcher::RecordEndedRefusal(fs::InodeNumber inode) {
+  context_.state.crash_state.refused_files.EraseRecord(inode);
 }
 
 void RequestDispatcher::RecordFailedHandle(fs::HandleId handle, Version failure_version) {
@@ -235,6 +232,7 @@ void RequestDispatcher::RecoverState(const SavedHandlers& saved,
     const bool has_failed = !context_.file_system.CheckHandle(file.handle);
     has_unreported_crash_ |= file.needs_flush;
     if (file.is_directory) continue;
+    handles_.BeginCall(file.handle)->has_unreported_loss = has_failed && file.needs_flush;
     InodeRecord& record = *handles_.GetFile(file.handle).record;
     record.BeginPageDrop(/*includes_all_pages=*/true);
     record.EndPageDrop(/*includes_all_pages=*/true);

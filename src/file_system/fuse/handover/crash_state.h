@@ -43,6 +43,7 @@ struct HandleRecord {
   bool is_writable = false;
   bool is_direct = false;
   bool is_program = false;
+  bool is_diagnostic_log = false;
   bool needs_flush = false;
   // Of its WriterState at the last flush.
   bool has_writer_failed = false;
@@ -53,22 +54,12 @@ struct HandleRecord {
   Version failure_version = 0;      // See KernelCache::RecordFailedHandle.
 };
 
-// A file for which FileSystem::HasOnlyFlushedWriters or HasUnusedMark holds. Erased before the
-// reply to a write.
+// A file for which FileSystem::HasOnlyFlushedWriters or HasUnusedMark holds, which is erased before
+// the reply to a write. Or one of HandleTable::IsNewFile.
 struct FlushedFileRecord {
   static constexpr size_t kCapacity = size_t{1} << 16;
 
   fs::InodeNumber key = 0;
-};
-
-// A file that has no confirmed contents: a writer has found it empty or has emptied it, and neither
-// a synchronization nor the last close of its writers has followed. No write to it is so old that
-// it must be durable.
-struct UnconfirmedFileRecord {
-  static constexpr size_t kCapacity = size_t{1} << 16;  // Exceeds the limit of writable handles.
-
-  fs::InodeNumber key = 0;
-  std::optional<TimePoint> expiry_time;  // Set by the first write.
 };
 
 // A file of FileSystem::ListPendingLosses or ListRefusedFiles.
@@ -153,7 +144,7 @@ struct CrashMemory {
   SharedSlots<HandleRecord> handles;
   SharedSlots<FlushedFileRecord> flushed_files;  // A missing record only fails the file's writers.
   SharedSlots<FlushedFileRecord> unused_marks;   // A missing record only makes the mark a loss.
-  SharedSlots<UnconfirmedFileRecord> unconfirmed_files;
+  SharedSlots<FlushedFileRecord> new_files;  // Its capacity exceeds the limit of writable handles.
   SharedSlots<LostFileRecord> pending_losses;
   SharedSlots<LostFileRecord> refused_files;
   SharedSlots<NodeRecord> nodes;
@@ -172,7 +163,7 @@ struct CrashState {
             SharedTable(memory->handles),
             SharedTable(memory->flushed_files),
             SharedTable(memory->unused_marks),
-            SharedTable(memory->unconfirmed_files),
+            SharedTable(memory->new_files),
             SharedTable(memory->pending_losses),
             SharedTable(memory->refused_files),
             SharedTable(memory->nodes),
@@ -187,7 +178,7 @@ struct CrashState {
   SharedTable<HandleRecord> handles;
   SharedTable<FlushedFileRecord> flushed_files;
   SharedTable<FlushedFileRecord> unused_marks;
-  SharedTable<UnconfirmedFileRecord> unconfirmed_files;
+  SharedTable<FlushedFileRecord> new_files;
   SharedTable<LostFileRecord> pending_losses;
   SharedTable<LostFileRecord> refused_files;
   SharedTable<NodeRecord> nodes;

@@ -40,7 +40,6 @@ std::vector<SavedOpenFile> HandleTable::SaveHandles() const {
   std::vector<SavedOpenFile> saved;
   for (const auto& [handle, file] : files_) {
     CHECK(!file.is_closing && file.call_count == 0);
-    const UnconfirmedFileRecord* const unconfirmed = unconfirmed_files_.FindRecord(file.inode);
     saved.push_back({.handle = handle,
                      .inode = file.inode,
                      .serial_number = file.serial_number,
@@ -57,7 +56,9 @@ std::vector<SavedOpenFile> HandleTable::SaveHandles() const {
                      .was_listed = file.was_listed,
                      .writer = file.writer.SaveState(),
                      .is_program = file.is_program,
-                     .is_unconfirmed = unconfirmed != nullptr && !unconfirmed->expiry_time});
+                     .is_new_file = IsNewFile(file.inode),
+                     .is_diagnostic_log = file.is_diagnostic_log,
+                     .has_unreported_loss = file.has_unreported_loss});
     if (file.listing_offsets) saved.back().listing_offsets = file.listing_offsets->GetOffsets();
   }
   return saved;
@@ -83,6 +84,8 @@ void HandleTable::RestoreHandle(const SavedOpenFile& saved) {
     }
   }
   file.is_program = saved.is_program;
+  file.is_diagnostic_log = saved.is_diagnostic_log;
+  file.has_unreported_loss = saved.has_unreported_loss;
   MirrorHandle(saved.handle, saved.is_directory);
   std::vector<file_lock::FileLock> locks = context_.file_system.ListRestoredLocks(file.inode);
   std::erase_if(locks, [&saved](const auto& lock) { return lock.handle != saved.handle; });
@@ -100,7 +103,7 @@ void HandleTable::RestoreHandle(const SavedOpenFile& saved) {
   if (file.needs_flush) {
     writers_.AddHandle(file.inode, saved.handle, file.opener_process_id, file.IsMappable());
   }
-  if (saved.is_unconfirmed) RecordEmptyFile(file.inode);
+  if (saved.is_new_file) RecordEmptyFile(file.inode);
   if (saved.locker_id) writers_.RecordLock(file.inode, saved.handle, *saved.locker_id);
   if (file.IsMappable()) {
     context_.kernel.AddMappableHandle(file.record->GetNode());

@@ -84,7 +84,9 @@ struct SavedOpenFile {
   std::vector<uint64_t> listing_offsets;  // Empty unless a 32-bit program lists it.
   SavedWriterState writer;
   bool is_program = false;
-  bool is_unconfirmed = false;  // Its file has an UnconfirmedFileRecord, and no write.
+  bool is_new_file = false;  // See HandleTable::IsNewFile.
+  bool is_diagnostic_log = false;
+  bool has_unreported_loss = false;
 };
 
 // The kernel inode of an open regular file.

@@ -36,6 +36,9 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
   const uint64_t end_offset = arguments.offset + arguments.size;
   while (true) {
     PageDrops::Fill fill(context_.cache.GetPageDrops(), request, arguments.offset, arguments.size);
+    if (context_.state.open_files.at(arguments.fh).IsMappable()) {
+      co_await context_.file_system.MarkMappedFile(arguments.fh);
+    }
     std::vector<Buffer> pieces =
         CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
     fill.unlink();

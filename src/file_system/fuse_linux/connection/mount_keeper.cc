@@ -15,6 +15,7 @@
 #include "fuse_linux/procfs/proc_parsers.h"
 #include "fuse_linux/procfs/proc_reader.h"
 #include "fuse_linux/procfs/process_files.h"
+#include "fuse_linux/procfs/process_status.h"
 
 namespace wutong::fuse {
 namespace {
@@ -101,6 +102,7 @@ MountKeeper::MountKeeper(const CrashMemory& memory, CrashSettings settings, pid_
     if (!handle.needs_flush) continue;
     writer_handles_.insert(handle.key);
     written_nodes_.insert(FuseNodeId{handle.inode});
+    if (handle.is_diagnostic_log) diagnostic_log_handles_.insert(handle.key);
   }
   std::vector<RequestRecord> records = memory.requests.ListRecords();
   std::ranges::sort(records, {}, &RequestRecord::key);
@@ -136,11 +138,27 @@ void MountKeeper::ReportUnusedMarks() const {
   SendReports(descriptors_.file_socket, reports);
 }
 
+void MountKeeper::ReportNewFiles() {
+  ReadRequests();
+  std::set<fs::HandleId> released_handles;
+  for (const auto& [message, crash_count] : requests_) {
+    if (message.header.opcode != FUSE_RELEASE) continue;
+    released_handles.insert(message.GetArguments().ReadStruct<fuse_release_in>().fh);
+  }
+  for (const SavedOpenFile& file : RecoverHandlers(memory_, unanswered_uniques_).open_files) {
+    if (file.needs_flush && file.is_new_file && !released_handles.contains(file.handle) &&
+        !IsGateway(file.opener_process_id)) {
+      RecordLoss(file.inode);
+    }
+  }
+}
+
 void MountKeeper::AddRequest(HeldRequest request) {
   const DeviceMessage& message = request.message;
   // The next process numbers its own markers.
   if (message.header.opcode == FUSE_NOTIFY_REPLY) return;
-  if (message.header.opcode == FUSE_WRITE && message.header.nodeid < kFirstSentinelNode) {
+  if (message.header.opcode == FUSE_WRITE && message.header.nodeid < kFirstSentinelNode &&
+      !diagnostic_log_handles_.contains(message.GetArguments().ReadStruct<fuse_write_in>().fh)) {
     RecordLoss(message.header.nodeid);
   }
   // The kernel would report an error to any later user of the file. Its writable handles fail.

@@ -36,6 +36,8 @@ class MountKeeper {
   void ReportUnusedMarks() const;
   // Succeeds once the next process has the connection.
   bool WaitForSuccessor();
+  // The mount is about to end. Reports the losses that HandleTable::IsNewFile describes.
+  void ReportNewFiles();
   // Fails the held and the queued requests with ENOTCONN.
   void FailRequests();
 
@@ -77,6 +79,7 @@ class MountKeeper {
   bool are_pages_dropped_ = false;
   std::set<fs::HandleId> writer_handles_;
   std::set<FuseNodeId> written_nodes_;  // Of those handles.
+  std::set<fs::HandleId> diagnostic_log_handles_;
   const std::set<fs::InodeNumber> resumable_inodes_ = ListResumableFiles(memory_);
   std::set<fs::InodeNumber> lost_inodes_;  // A write to each has been refused or dropped.
   std::set<std::pair<fs::HandleId, uint64_t>> closers_;  // The `fh` and `lock_owner` of each FLUSH.

@@ -156,6 +156,7 @@ struct NodeExitHandler {
       for (const FuseNodeId node : table->ListGrants()) InvalidateInode(device_fd, node);
     }
     if (crash_state && crash_state->memory->IsUsable() && KeepMount(device)) _exit(0);
+    if (keeper) keeper->ReportNewFiles();
     FailHeldWriteBack(ENOTCONN);
     [[maybe_unused]] const std::future<void> scan = EndRequestsOfNode(device, keeper);
     pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};

@@ -203,6 +203,11 @@ Task<std::optional<fs::Privileges>> LinuxProcessInspector::ReadPrivileges(Thread
                               std::bind_front(fuse::ReadPrivileges, thread_id));
 }
 
+Task<std::optional<uint64_t>> LinuxProcessInspector::CountReadCalls(ThreadId thread_id) {
+  return workers_.RunFunction(kProcesses, std::optional<uint64_t>(),
+                              std::bind_front(fuse::CountReadCalls, thread_id));
+}
+
 Task<std::vector<ThreadId>> LinuxProcessInspector::SelectKilledThreads(
     std::vector<ThreadId> thread_ids) {
   return workers_.RunFunction(kProcesses, std::vector<ThreadId>(), [thread_ids] {

@@ -279,6 +279,16 @@ std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
                                                         : SystemCall::kUnknown;
 }
 
+// The file "io" outside "task" has the sum of all threads.
+std::optional<uint64_t> CountReadCalls(ThreadId thread_id) {
+  constexpr std::string_view kPrefix = "\nsyscr: ";
+  const std::string text =
+      ReadThreadFile(thread_id, fmt::format("task/{}/io", std::to_underlying(thread_id)));
+  const size_t position = text.find(kPrefix);
+  if (position == std::string::npos) return std::nullopt;
+  return std::strtoull(&text[position + kPrefix.size()], nullptr, /*base=*/10);
+}
+
 std::optional<fs::Privileges> ReadPrivileges(ThreadId thread_id) {
   constexpr size_t kFileSystemUidIndex = 3;
   const std::string text = ReadThreadFile(thread_id, "status");

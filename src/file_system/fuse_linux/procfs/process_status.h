@@ -44,5 +44,7 @@ std::vector<ThreadId> ListEvictingThreads();
 std::optional<SystemCall> ReadSystemCall(ThreadId thread_id);
 // Returns nullopt if the thread is not visible.
 std::optional<fs::Privileges> ReadPrivileges(ThreadId thread_id);
+// Returns nullopt if the node may not inspect the thread, or without CONFIG_TASK_IO_ACCOUNTING.
+std::optional<uint64_t> CountReadCalls(ThreadId thread_id);
 
 }  // namespace wutong::fuse

@@ -1,0 +1,22 @@
+# After a stop or an unmount, a job published its partial frame
+
+**Found by** independent, model-run testing. `ffmpeg ... tmp && mv tmp frame` ran across `systemctl restart`, ignored `ENOTCONN`, and renamed an empty file through the new mount. Release 0.3.0 has it too. So does a crash that ends the mount.
+
+**Cause.** The stop flushes each file, which removes its buffer mark. No process sees the writes that fail afterwards.
+
+| At the end of a mount, mark | Verdict |
+| --- | --- |
+| Each file that is open for writing | On paper: it fails synchronized databases, shared logs and a gateway's complete files. |
+| Only those whose writes then fail, by keeping the old connection | Not built; see [entry 2366](2366-losses-that-stay-unreported.md). |
+| **Each such file that its writer has found empty or emptied, and not synchronized since** | Chosen. Entry 2366 had rejected it for its cost, which is less than a wrong frame. |
+
+The writer's `close` is certain to fail, so no call can ever confirm such a file. A stop first waits for the RELEASE of each closed file, so no complete one counts.
+After a crash, the watchdog adds these files to its report when it ends the mount.
+
+**Test.** `test_job_that_outlives_its_mount_cannot_publish_its_new_file`, for a stop, an unmount and a crash.
+
+**Cost.** One insertion and removal in a set and a table for each new file, and one record for each marked file at a stop; not timed.
+The `> log` of each job that runs across a stop is marked too, and no directory above it can be renamed until it is removed or released.
+
+**Still open** (`test_peer_learns_of_write_that_fails_after_mount_has_ended`). A file that had data at its open, or was synchronized, gets no mark. Its state equals that of a flushed file whose writer makes no further call, which must stay usable.
+Neither does any file if the watchdog is killed too, or beyond the 256 files of a report.
