@@ -204,6 +204,24 @@ def test_refused_write_of_former_holder_is_a_loss(cluster, fault):
     (peer / "taken").rename(peer / "frame")
 
 
+@pytest.mark.parametrize("first_event", ["restart", "pause"])
+def test_refused_write_is_a_loss_after_earlier_event_and_own_truncation(cluster, first_event):
+    def fence_node():
+        with cluster.keep_nodes_paused(2):
+            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+
+    mount = cluster.mounts[2]
+    (mount / "partial").write_bytes(b"earlier attempt")
+    with RemoteInterpreter(mount / "partial", "ab") as job:
+        cluster.restart_node(2) if first_event == "restart" else fence_node()
+        assert job.evaluate_expression(
+            "fcntl.flock(file, fcntl.LOCK_EX) or file.truncate(0) or os.fsync(file)") == "None"
+        fence_node()
+        assert job.evaluate_expression("file.write(b'pixels')") == "EIO"
+    assert get_errno(os.rename, cluster.mounts[0] / "partial",
+                     cluster.mounts[0] / "frame") == errno.EIO
+
+
 @pytest.mark.parametrize("redirection", ["", ">> partial"])
 def test_refused_write_is_a_loss_after_write_of_wrapper(cluster, redirection):
     mount = cluster.mounts[2]

@@ -383,7 +383,6 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(request.handle);
     if (!handle) co_return offset;
     if (offset) {
-      handle->has_outlasted_fence = true;
       handle->has_refused_write = false;
     } else if (request.writeback_check) {
       // The pages may hold the stores of any handle's mapping.

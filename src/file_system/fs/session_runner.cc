@@ -74,6 +74,11 @@ void SessionRunner::Detach() {
       file->last_known_path = session_->DescribePath(file->inode);
     }
   }
+  for (const auto& [id, handle] : open_files_.GetHandles()) {
+    if (handle->HasFailed()) continue;
+    handle->failure_version = 0;
+    handle->has_refused_write = false;
+  }
   if (file_locks_ && IsRuleEnabled("lost_file_locks")) {
     std::set<InodeNumber> locked_inodes;
     for (const HandleId id : file_locks_->ListHandles()) {

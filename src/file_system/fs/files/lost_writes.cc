@@ -176,9 +176,7 @@ void LostWrites::ResumePendingLosses() {
       GetFenceVersion(membership.GetMap().nodes.at(membership.GetNodeId()));
   for (const auto& [id, handle] : session_.open_files.GetHandles()) {
     if (!handle->has_lost_lock && !handle->is_writable) continue;
-    if (std::exchange(handle->has_outlasted_fence, false) || handle->failure_version == 0) {
-      handle->failure_version = fence_version;
-    }
+    if (handle->failure_version == 0) handle->failure_version = fence_version;
     if (!handle->is_writable && session_.kernel_cache != nullptr) {
       session_.kernel_cache->RecordFailedHandle(id, handle->failure_version);
     }

@@ -169,10 +169,13 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
 };
 
 struct Handle {
-  // Fails if the handle has lost a file lock, or is writable and any handle of the file has lost
+  // Whether the handle has lost a file lock, or is writable and any handle of the file has lost
   // data or a lock since it was opened.
+  bool HasFailed() const {
+    return has_lost_lock || (is_writable && failure_count != file->failure_count);
+  }
   Result<> CheckUsable() const {
-    if (has_lost_lock || (is_writable && failure_count != file->failure_count)) {
+    if (HasFailed()) {
       file->reported_drop_number = file->last_drop_number;
       return MakePosixError(has_lost_lock ? EIO : file->last_errno);
     }
@@ -196,10 +199,8 @@ struct Handle {
   std::unique_ptr<ListingCursor> cursor;
   bool has_lost_lock = false;      // It held a file lock when the node was fenced.
   bool has_refused_write = false;  // It has lost a write since `failure_version`.
-  // A write has succeeded since `failure_version`, though perhaps only another process's.
-  bool has_outlasted_fence = false;
-  // Of the crash that has failed it, or else of the first fence since its last write, or else of
-  // the latest one before that write. It is set once the node has joined.
+  // Of the crash or fence that has failed it, or else of the latest one. It is set once the node
+  // has joined.
   Version failure_version = 0;
   Readahead readahead;
 };

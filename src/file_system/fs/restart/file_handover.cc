@@ -181,7 +181,7 @@ SavedFiles FileHandover::SaveFiles() const {
     handles[handle->file->inode].emplace_back(
         id, handle->is_writable, handle->is_directory, handle->has_lost_lock,
         handle->file->program_handles.contains(id), handle->failure_count,
-        handle->reported_drop_number, handle->has_outlasted_fence ? 0 : handle->failure_version);
+        handle->reported_drop_number, handle->HasFailed() ? handle->failure_version : 0);
   }
   for (const std::shared_ptr<OpenFile>& file : table.ListFiles()) {
     CHECK(IsFlushed(*file));
