@@ -53,7 +53,8 @@ void WriteMarks::UnmarkFile(OpenFile& file) {
   }
   Change change(session_);
   LogRemoval(change, file.inode);
-  change.Commit(Visibility::kImmediate);
+  const wal::Sequence sequence = change.Commit(Visibility::kImmediate);
+  session_.membership.GetScope().Spawn(session_.log.WaitUntilDurable(sequence));
 }
 
 void WriteMarks::RecordInterruption(OpenFile& file) {
