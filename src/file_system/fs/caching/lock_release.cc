@@ -44,7 +44,6 @@ bool ShouldStripe(const Session& session, const CachedInode& directory,
 
 // Whether the peer's request can be that of an unlink, rmdir or rename of a lock file or directory.
 bool MayRemoveLockName(const CachedInode& cached, const lock::LockRelease& release) {
-  if (release.requested == 0 && (release.dropped & lock::kIntentRead) != 0) return true;
   return (release.requested & (cached.inode.IsDirectory() ? lock::kNameWrite : lock::kWrite)) != 0;
 }
 

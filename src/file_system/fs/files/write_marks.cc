@@ -53,8 +53,7 @@ void WriteMarks::UnmarkFile(OpenFile& file) {
   }
   Change change(session_);
   LogRemoval(change, file.inode);
-  const wal::Sequence sequence = change.Commit(Visibility::kImmediate);
-  session_.membership.GetScope().Spawn(session_.log.WaitUntilDurable(sequence));
+  change.Commit(Visibility::kImmediate);
 }
 
 void WriteMarks::RecordInterruption(OpenFile& file) {

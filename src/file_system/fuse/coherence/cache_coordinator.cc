@@ -462,7 +462,7 @@ Task<> CacheCoordinator::DropPages(InodePointer record, uint64_t offset, uint64_
 // fill corrects a size that is too large.
 Task<> CacheCoordinator::RefreshContents(FuseNodeId node, uint64_t size) {
   const InodePointer record = policy_.inodes.FindRecord(node);
-  if (!record || record->GetHandleCount() == 0) co_return;
+  if (!record || !record->HasReadableHandle()) co_return;
   co_await page_drops_.WaitForDrops(node);
   if (record->GetMinimumSize() >= size &&
       record->ListCalls(KernelInode::Effect::kChangesSize).empty()) {
@@ -477,7 +477,7 @@ Task<> CacheCoordinator::RefreshContents(FuseNodeId node, uint64_t size) {
 // A new handle, a page or a smaller size needs the file's lock, and is recorded before its release.
 uint64_t CacheCoordinator::GetMinRefreshSize(FuseNodeId node) {
   const InodePointer record = policy_.inodes.FindRecord(node);
-  if (!record || record->GetHandleCount() == 0) return UINT64_MAX;
+  if (!record || !record->HasReadableHandle()) return UINT64_MAX;
   if (record->HasPages() || !record->ListCalls(KernelInode::Effect::kChangesSize).empty()) return 0;
   return record->GetMinimumSize() + 1;
 }

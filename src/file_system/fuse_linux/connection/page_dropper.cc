@@ -6,8 +6,8 @@ namespace wutong::fuse {
 namespace {
 
 // Each blocked page takes at least one thread. The parts of ranges leave some for whole files.
-constexpr size_t kMaxThreadCount = 16384;
-constexpr size_t kMaxThreadCountForParts = 16000;
+constexpr size_t kMaxThreadCount = 1024;
+constexpr size_t kMaxThreadCountForParts = 768;
 constexpr uint64_t kPartsPerRange = 16;
 // A drop that is only slow is split too, which does no harm.
 constexpr Duration kBlockedDropTime = 300us;
