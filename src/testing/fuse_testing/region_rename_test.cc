@@ -1,5 +1,6 @@
-// A rename onto an absent region of Berkeley DB must not replace one that a peer creates meanwhile.
+// Calls on the regions of Berkeley DB, while a peer creates or removes them.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 
 #include "fuse_testing/scripted_farm.h"
 
@@ -60,6 +61,26 @@ TEST_P(RegionRenameTest, ReplacesUnusedRegion) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Regions, RegionRenameTest, testing::Values("__db.001", "__db.002"));
+
+// An expected failure; see docs/known-issues.md.
+TEST(RegionOpenTest, RemovalByPeerGivesNoLockError) {
+  constexpr Duration kLatency = 5ms;
+  std::set<int> errnos;
+  for (Duration delay = 0ms; delay <= 4 * kLatency; delay += kLatency) {
+    ScriptedFarm farm(SystemCall::kOpen);
+    farm.Call(kPeer, &PathClient::WriteFile, "/__db.001", "region");
+    const FuseNodeId node{farm.LookUpName("__db.001").value().nodeid};
+    auto& network = farm.GetSimulator().GetNetwork().GetOptions();
+    network.min_latency = network.max_latency = kLatency;
+    const auto open = farm.StartTask(
+        kMountedNode, farm.GetKernel().SendRequest(farm.GetThread(), FUSE_OPEN, node,
+                                                   EncodeArguments(fuse_open_in{O_RDWR})));
+    farm.RunFor(delay);
+    farm.Call(kPeer, &PathClient::Unlink, "/__db.001");
+    errnos.insert(GetErrno(farm.WaitForCall(open)));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(errnos.contains(ENOLCK)), "errnos");
+}
 
 }  // namespace
 }  // namespace wutong::fuse
