@@ -17,7 +17,7 @@ Of the kernel, only `fuse_direct_write_iter` and `fuse_direct_io` of an older re
 | A complete file is listed | Only after a loss of power. After a crash, the next process gets the RELEASE. | Open bug; attempt 2 |
 | The offset after a peer's append | Only for appends that overlap. The offset starts at the cached size, and a reply cannot add more than the request's size. | Open bug; attempt 3 |
 | Old pages beside many dirty ones | No: the watchdog could save the write-backs and answer them | Open bug; attempt 4 |
-| Old pages after `umount -f` | No, but the [known fix](1440-old-sizes-and-pages.md) makes every write lease fail | Open bug; attempt 5 |
+| Old pages after `umount -f` | No, but the [known fix](1440-old-sizes-and-pages-without-a-request.md) makes every write lease fail | Open bug; attempt 5 |
 | A view loses `noexec` | It still does | Open bug; attempt 6 |
 | A read-only view becomes writable (three rows) | No: a mount without propagation prevents it, and leaves every sandbox without the mount | Open bugs; not built |
 | A paused virtual machine | Only for mappings and `sendfile` | The other calls are an open bug. [Its attempt](2227-paused-guests-and-concurrent-moves.md) was not repeated. |
