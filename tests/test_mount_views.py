@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 import pytest
+import seccomp
 
 from local_cluster import WUTONG, read_mount_table, run_wutong, wait_until
 from posix_support import get_errno, requires_root, run_command
@@ -308,6 +309,15 @@ threading.Thread(target=run_sandbox).start()
 """
 
 
+def disable_namespace_listing():
+    """Fails NS_MNT_GET_NEXT and NS_MNT_GET_PREV in this process, as Linux before 6.12 does."""
+    rules = seccomp.SyscallFilter(seccomp.ALLOW)
+    for request in (0x8010b70b, 0x8010b70c):
+        rules.add_rule(seccomp.ERRNO(errno.ENOTTY), "ioctl",
+                       seccomp.Arg(1, seccomp.MASKED_EQ, 0xffffffff, request))
+    rules.load()
+
+
 @requires_root
 @pytest.mark.skipif(KERNEL_VERSION < (6, 12), reason="NS_MNT_GET_NEXT needs Linux 6.12")
 def test_new_mount_stays_read_only_in_namespace_without_process(propagating_cluster):
@@ -316,6 +326,19 @@ def test_new_mount_stays_read_only_in_namespace_without_process(propagating_clus
                           stdout=subprocess.PIPE) as process:
         view = Path(f"/proc/{int(process.stdout.readline())}/root{mount}")
         replace_mount(propagating_cluster, "stop")
+        assert get_errno((view / "new").touch) == errno.EROFS
+
+
+@requires_root
+@pytest.mark.xfail(reason="/proc does not list that namespace", raises=AssertionError, strict=True)
+def test_namespace_without_process_stays_read_only_on_earlier_kernel(propagating_cluster):
+    cluster = propagating_cluster
+    with subprocess.Popen([sys.executable, "-c", READ_ONLY_THREAD, cluster.mounts[2]],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        view = Path(f"/proc/{int(process.stdout.readline())}/root{cluster.mounts[2]}")
+        cluster.stop_node(2)
+        subprocess.run([WUTONG, "local", "start", cluster.directory, "2"], check=True,
+                       preexec_fn=disable_namespace_listing, timeout=180)
         assert get_errno((view / "new").touch) == errno.EROFS
 
 
