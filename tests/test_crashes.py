@@ -3,9 +3,16 @@
 import contextlib
 import os
 import signal
+import time
+from pathlib import Path
+
+import pytest
 
 from background_load import PublishLoad
-from local_cluster import wait_until
+from local_cluster import FULL_TIMEOUT_AGE, poll_until, wait_until
+from posix_support import cache_name, call_libc, requires_root
+
+REMOUNT_FLAGS = 0x20 | 0x2 | 0x4  # MS_REMOUNT, MS_NOSUID and MS_NODEV.
 
 
 def count_fences(cluster, cause):
@@ -33,6 +40,37 @@ def test_fence_waits_for_lease_without_watchdog(cluster):
     cluster.kill_nodes(2)
     wait_until(lambda: count_fences(cluster, "its lease has expired") == 1)
     assert count_fences(cluster, "its process has exited") == 0
+
+
+def kill_after_eviction(cluster):
+    """Returns False if the grant of the evicted inode may have ended before the node's pause."""
+    path, pid = cluster.mounts[2] / "frame", cluster.get_pid(2)
+    cluster.list_watchdogs(2)  # Waits for the watchdog's start.
+    time.sleep(FULL_TIMEOUT_AGE)
+    start_time = time.monotonic()
+    cache_name(path)
+    cluster.pause_node(2)
+    wait_until(lambda: "\nState:\tT" in Path(f"/proc/{pid}/status").read_text(), interval=0.001)
+    if time.monotonic() - start_time > 0.5:
+        cluster.resume_node(2)
+        return False
+    # A remount evicts the unused inodes of this mount only.
+    call_libc("mount", None, bytes(cluster.mounts[2]), None, REMOUNT_FLAGS, None)
+    cluster.kill_nodes(2)
+    return True
+
+
+@requires_root
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the watchdog waits for the evicted inode, as if it were being created")
+def test_exit_is_reported_after_eviction_of_inode(cluster):
+    (cluster.mounts[0] / "frame").write_bytes(b"frame")
+    if not any(kill_after_eviction(cluster) for _ in range(20)):
+        pytest.skip("no pause of the node has followed its reply within 0.5 s")
+    causes = ("its process has exited", "its lease has expired")
+    if not poll_until(lambda: any(count_fences(cluster, cause) for cause in causes), 60):
+        pytest.fail("the killed node was not fenced within 60 s")
+    assert count_fences(cluster, causes[0]) == 1
 
 
 def test_node_that_keeps_crashing_gets_no_replica_until_it_is_stable(create_cluster):

@@ -3,7 +3,10 @@
 import re
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
+from remote_interpreter import RemoteInterpreter
 
 CONTROLLER_COUNT = 3
 
@@ -100,3 +103,12 @@ def test_restart_of_last_replica_is_refused(create_cluster):
     cluster.wait_for_recovery()
     cluster.restart_node(3)
     verify_files(cluster.mounts[4], files)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop ends the mount")
+def test_open_file_outlasts_stop_and_start(cluster):
+    (cluster.mounts[0] / "texture").write_bytes(b"texture")
+    with RemoteInterpreter(cluster.mounts[2] / "texture", "rb") as reader:
+        cluster.stop_node(2)
+        cluster.start_node(2)
+        assert reader.evaluate_expression("file.read()") == "b'texture'"
