@@ -13,6 +13,12 @@ constexpr Duration kMaxStreamPause = 1s;
 // requests. The trees of single blocks adapt to that sooner than those of segments.
 constexpr uint64_t kMaxSegmentedStreamSize = kGiB;
 
+// No local reader may ever use a block that was fetched for a peer, so it keeps no prefetch space.
+Task<> ConsumeAfterFetch(SliceTable& table, std::shared_ptr<CachedSlice> entry) {
+  while (!entry->result) co_await entry->fetched.Wait();
+  table.RecordUse(*entry, /*is_consumed=*/true);
+}
+
 }  // namespace
 
 DataCache::DataCache(cluster::Membership& membership, block::BlockClient& blocks,
@@ -103,10 +109,12 @@ std::shared_ptr<CachedSlice> DataCache::FindSliceForPeer(const ReadCachedSliceRe
   std::shared_ptr<CachedSlice> entry = table_.Find(request.slice);
   if (entry || !request.position || request.size > kMaxBlockSize ||
       !segment_trees_.IsBlockAhead(request.slice.number, *request.position) ||
-      !table_.HasPrefetchSpace(request.size)) {
+      !table_.HasFetchSpace(request.size)) {
     return entry;
   }
-  return StartFetch({request.slice.number}, request.size, *request.position);
+  entry = StartFetch({request.slice.number}, request.size, *request.position);
+  membership_.GetScope().Spawn(ConsumeAfterFetch(table_, entry));
+  return entry;
 }
 
 std::shared_ptr<CachedSlice> DataCache::StartFetch(BlockSlice slice, size_t size,

@@ -57,9 +57,13 @@ void SliceTable::RecordPeerDemand() {
   peer_demand_deadline_ = loop_.GetTime() + kPeerDemandDuration;
 }
 
-bool SliceTable::HasPrefetchSpace(size_t size) {
+bool SliceTable::HasFetchSpace(size_t size) {
   EvictExcessSlices();
-  return total_bytes_ - consumed_bytes_ + size <= budget_bytes_ / 2;
+  return total_bytes_ - consumed_bytes_ + size <= budget_bytes_;
+}
+
+bool SliceTable::HasPrefetchSpace(size_t size) {
+  return HasFetchSpace(size + budget_bytes_ - (budget_bytes_ / 2));
 }
 
 void SliceTable::Erase(CachedSlice& entry) {

@@ -37,7 +37,8 @@ class SliceTable {
   void RecordUse(CachedSlice& entry, bool is_consumed);
   // Lets consumed slices fill the budget for a while.
   void RecordPeerDemand();
-  // Whether unconsumed slices leave room for `size` more bytes.
+  // Whether unconsumed slices leave room for `size` more bytes: in the budget, and in half of it.
+  bool HasFetchSpace(size_t size);
   bool HasPrefetchSpace(size_t size);
 
  private:

@@ -53,10 +53,11 @@ TEST(ColdReadTest, TreeOfSmallFileIsShallow) {
   EXPECT_LE(scenario.WaitForReaders().value() / 10ms, 15);
 }
 
-TEST(ColdReadTest, ParentsSupplyBlocksAfterTheirOwnReadsHaveEnded) {
-  // A parent fetches no block for a child once its unread blocks fill half of its cache.
+// Every second node reads only the start of the file, which exceeds half of a node's cache.
+void ExpectParentsSupplyBlocks(uint64_t seed) {
+  SCOPED_TRACE(fmt::format("seed={}", seed));
   ColdReadOptions options = kOptions;
-  options.memory_budget_bytes *= 2;
+  options.seed = seed;
   ColdReadScenario scenario(options);
   SimulatedFarm& farm = scenario.GetFarm();
   const auto read_start = [&farm](size_t index) -> Task<Result<>> {
@@ -78,6 +79,10 @@ TEST(ColdReadTest, ParentsSupplyBlocksAfterTheirOwnReadsHaveEnded) {
   ASSERT_TRUE(scenario.WaitForReaders());
   EXPECT_GT(farm.SumMetric("rpc_method_33_requests_total"), 0);
   EXPECT_EQ(farm.SumMetric("cache_peer_misses_total"), 0);
+}
+
+TEST(ColdReadTest, ParentsSupplyBlocksAfterTheirOwnReadsHaveEnded) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) ExpectParentsSupplyBlocks(seed);
 }
 
 TEST(ColdReadTest, LateReadersFallBackAfterPeersHaveEvicted) {
