@@ -1,6 +1,8 @@
 // A node loses power together with the other replica of its log, which is also a lock master.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "cluster/member/footprint_tracker.h"
 #include "cluster/member/footprint_witness.h"
 #include "fs/layout.h"
@@ -9,6 +11,8 @@
 
 namespace wutong::sim {
 namespace {
+
+constexpr uint64_t kSeedCount = 4;
 
 class UnavailableLog {
  public:
@@ -244,7 +248,7 @@ bool ReadsAcknowledgedFile(bool reaches_controller, uint64_t seed) {
 
 // With one seed in twenty, the read waits even without a rule.
 bool ReadsAcknowledgedFiles(bool reaches_controller) {
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     if (!ReadsAcknowledgedFile(reaches_controller, seed)) return false;
   }
   return true;
@@ -264,8 +268,8 @@ TEST(FootprintTest, RecordWaitsForDeclaration) {
 // The victim prepares a write into a directory that is new to it.
 class FirstWrite {
  public:
-  explicit FirstWrite(bool defers_upgrade = false)
-      : scenario_(/*min_disk_count=*/0, /*changes_term=*/false, /*seed=*/1, defers_upgrade) {
+  explicit FirstWrite(uint64_t seed = 1, bool defers_upgrade = false)
+      : scenario_(/*min_disk_count=*/0, /*changes_term=*/false, seed, defers_upgrade) {
     farm_.Call(victim_, &PathClient::WriteFile, "/first", "");
     farm_.RunFor(25s);  // The footprint becomes bounded.
     for (const Incarnation witness : GetTracker(victim_).ListOwnWitnesses()) {
@@ -365,29 +369,41 @@ TEST(FootprintTest, FirstWriteCallsNoController) {
   EXPECT_EQ(count_calls(cluster::DeclareFootprintRequest::kMethod), 0);
 }
 
+// Returns whether every seed keeps the acknowledged file after `start_write`.
+bool KeepsAcknowledgedFiles(void (*start_write)(FirstWrite&)) {
+  bool keeps_files = true;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    FirstWrite write(seed);
+    start_write(write);
+    keeps_files &= write.KeepsAcknowledgedFile();
+  }
+  return keeps_files;
+}
+
 TEST(FootprintTest, SilentControllerDelaysNoWrite) {
-  FirstWrite write;
-  write.BlockController();
-  EXPECT_TRUE(write.ReturnsWithin(20ms));
-  EXPECT_TRUE(write.KeepsAcknowledgedFile());
+  EXPECT_TRUE(KeepsAcknowledgedFiles([](FirstWrite& write) {
+    write.BlockController();
+    EXPECT_TRUE(write.ReturnsWithin(20ms));
+  }));
 }
 
 TEST(FootprintTest, RecordWaitsForEveryWitness) {
   ExpectRuleIsNeeded("footprint_before_record", [] {
-    FirstWrite write;
-    write.BlockWitness();
-    write.ReturnsWithin(100ms);
-    return write.KeepsAcknowledgedFile();
+    return KeepsAcknowledgedFiles([](FirstWrite& write) {
+      write.BlockWitness();
+      write.ReturnsWithin(100ms);
+    });
   });
 }
 
 TEST(FootprintTest, SilentWitnessLeavesThroughController) {
   ExpectRuleIsNeeded("witness_leaves_through_controller", [] {
-    FirstWrite write;
-    write.BlockWitness();
-    write.BlockController();
-    write.ReturnsWithin(300ms);
-    return write.KeepsAcknowledgedFile();
+    return KeepsAcknowledgedFiles([](FirstWrite& write) {
+      write.BlockWitness();
+      write.BlockController();
+      write.ReturnsWithin(300ms);
+    });
   });
 }
 
@@ -405,10 +421,12 @@ TEST(FootprintTest, DeclarationSurvivesCrashOrFenceAtEachStep) {
       return has_returned;
     };
     ASSERT_TRUE(run_write(300ms, /*is_fence=*/false));
-    for (Duration delay = std::max<Duration>(duration - 3ms, 0s); delay <= duration;
+    std::set<bool> outcomes;
+    for (Duration delay = std::max<Duration>(duration - 3ms, 0s); delay < duration + 250us;
          delay += 250us) {
-      for (const bool is_fence : {false, true}) run_write(delay, is_fence);
+      for (const bool is_fence : {false, true}) outcomes.insert(run_write(delay, is_fence));
     }
+    EXPECT_EQ(outcomes.size(), 2U);
   }
 }
 
@@ -446,7 +464,7 @@ TEST(FootprintTest, OldFeatureLevelWaitsForController) {
 // The victim has its witnesses, but the controller still has its footprint of the earlier level.
 TEST(FootprintTest, ControllerDropsFootprintWhenLevelRises) {
   ExpectRuleIsNeeded("controller_drops_footprint_first", [] {
-    FirstWrite write(/*defers_upgrade=*/true);
+    FirstWrite write(/*seed=*/1, /*defers_upgrade=*/true);
     UnavailableLog& scenario = write.GetScenario();
     scenario.FinishUpgrade();
     write.BlockController();
