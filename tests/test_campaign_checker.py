@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from campaign.checker import find_violations
+from campaign.checker import check_errors, find_violations
 from campaign.contents import MIXED, PARTIAL, generate_contents, identify_contents
 from campaign.descriptor_calls import poll_contents
 from campaign.history import NO_REPLY, XATTR_SUFFIX, Fault, Operation, Recorder, load_operations
@@ -240,11 +240,33 @@ def test_update_under_lock_file_is_absent(error, expected_kinds):
     assert list_kinds(operations) == expected_kinds
 
 
-@pytest.mark.parametrize("node,start,expected_kinds", [
-    (0, 9, set()), (1, 9, {"error"}), (0, 0, {"error"})])
-def test_refused_open_needs_earlier_fault_of_its_node(node, start, expected_kinds):
-    operation = make_operation(node, start, start, "refused_open", "", file="f")
-    assert list_kinds([operation], [Fault("kill", [0], 1, 8)]) == expected_kinds
+def is_refused_open_accepted(writes, node=0, start=9, path="f"):
+    refusal = make_operation(node, start, start, "refused_open", "", file=path, open_time=start)
+    return not any(violation.operations[0].name == "refused_open" for violation in
+                   check_errors([*writes, refusal], [Fault("kill", [0], 1, 8)]))
+
+
+@pytest.mark.parametrize("node,start,path,is_accepted", [
+    (0, 9, "f", True), (1, 9, "f", False), (0, 0.5, "f", False), (0, 9, "other", False)])
+def test_refused_open_needs_failed_writer_of_its_file_on_its_node(node, start, path, is_accepted):
+    write = make_operation(0, 0, 2, "publish", error="ENOTCONN", version=OLD)
+    assert is_refused_open_accepted([write], node, start, path) == is_accepted
+
+
+@pytest.mark.parametrize("start,end,name,error,is_accepted", [
+    (0, 0.5, "publish", None, False), (0, 2, "publish", None, False), (0, 10, "append", None, True),
+    (0, 2, "create", "EEXIST", False), (0, 2, "read", "ENOTCONN", False),
+    (8.5, 8.6, "publish", "EIO", False)])
+def test_refused_open_needs_write_that_fault_has_interrupted(start, end, name, error, is_accepted):
+    operation = make_operation(0, start, end, name, error=error)
+    assert is_refused_open_accepted([operation]) == is_accepted
+
+
+def test_refused_open_of_slow_file_needs_writer_without_close():
+    write, close = (make_operation(0, start, start, name, "slow/f")
+                    for start, name in ((0, "slow_write"), (0.5, "slow_close")))
+    assert is_refused_open_accepted([write], path="slow/f")
+    assert not is_refused_open_accepted([write, close], path="slow/f")
 
 
 def test_acknowledged_file_must_be_read_after_last_change():

@@ -31,6 +31,9 @@ TRANSIENT_VALUES = {"publish": (PARTIAL,), "fsync": (PARTIAL,), "rewrite": (PART
                     "msync": (PARTIAL, MIXED)}
 # These leave a file with lost writes if their node fails before their flush has ended.
 BUFFERED_OPERATIONS = ("rewrite", "msync", "create")
+# These open their file for writing, or use such a descriptor.
+WRITING_OPERATIONS = (*TRANSIENT_VALUES, *APPENDS, "create", "extend", "punch", "close",
+                      "unlocked_write", "slow_create", "slow_write", "slow_close")
 # Appended to a path, these name the registers of its attributes.
 MODE_SUFFIX = "\0mode"
 SIZE_SUFFIX = "\0size"
@@ -285,12 +288,28 @@ def list_lost_write_refusals(operations: list[Operation], faults: list[Fault]) -
     return refusals
 
 
+def can_have_lost_writes(refusal: Operation, operations: list[Operation],
+                         faults: list[Fault]) -> bool:
+    """Whether a fault of its node has interrupted a writer of the file of a `refused_open`."""
+    writes = [item for item in operations if item.path == refusal.arguments["file"]
+              and item.node == refusal.node and item.name in WRITING_OPERATIONS]
+    if any(item.name == "slow_close" and item.error is None for item in writes):
+        return False
+    # A slow writer's buffered data outlasts its operation, and it can be killed without a close.
+    interrupted = [item for item in writes if item.start <= refusal.end and (
+        not is_answered(item) or item.path.startswith(SLOW_PREFIX)
+        or item.end >= refusal.arguments["open_time"] and is_node_faulty(item, faults))]
+    return any(refusal.node in fault.nodes and fault.start <= refusal.end and fault.end >= min(
+        item.arguments.get(key, item.start) for key in ("open_time", "writable_since"))
+        for item in interrupted for fault in faults)
+
+
 def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[Violation]:
     """Only a node that is itself faulty may fail an operation, and never with a wrong answer."""
     refusal_ids = set(map(id, list_lost_write_refusals(operations, faults)))
     for operation in operations:
-        if operation.name == "refused_open" and not any(
-                operation.node in fault.nodes and fault.start <= operation.end for fault in faults):
+        if operation.name == "refused_open" and not can_have_lost_writes(operation, operations,
+                                                                         faults):
             yield Violation("error", "a read-only open failed with EIO", [operation])
         if is_answered(operation) or id(operation) in refusal_ids:
             continue

@@ -77,7 +77,8 @@ class Recorder:
         operation.end = time.time()
         self._write_line([operation.start, operation.end, operation.result, operation.error])
         if refused_open_paths:
-            self.run_operation("refused_open", "", lambda: None, file=refused_open_paths.pop())
+            self.run_operation("refused_open", "", lambda: None, file=path,
+                               opened_path=refused_open_paths.pop(), open_time=operation.start)
         return operation
 
     def _write_line(self, fields: list[Any]) -> None:
