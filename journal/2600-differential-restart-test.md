@@ -3,7 +3,7 @@
 **Problem.** Five of the bugs of 0.3.0 were state that a restart or a crash forgot. Each needed the fault between two particular calls, and the tests had chosen other points.
 
 **Design.** A scenario is a list of calls by processes on two nodes. The test runs it once for each point between two calls, and once more with the peer's next calls during the fault.
-All runs advance to their points, and one real fault then serves them all. A fault for each of the about 400 runs would take 40 minutes for the three kinds; this takes under two.
+All runs advance to their points, and one real fault then serves them all. A fault for each of the 331 runs would take about an hour for the three kinds; this takes under two.
 
 The expected results come from the same calls on local disk, so no scenario states any. After a crash or fence, the results must be those of a variant on local disk:
 it releases the node's locks at the fault, and omits the calls that failed and some of the changes whose flush failed. A small model of the manual says which calls may fail, and which must.
@@ -12,7 +12,7 @@ it releases the node's locks at the fault, and omits the calls that failed and s
 | --- | --- |
 | Inject faults into the existing test functions | They have no steps to stop at, and their assertions do not hold after a crash. The scenarios repeat their calls instead. |
 | Accept any `EIO` on the faulty node | It would miss a bystander's dropped write, and a former holder's accepted one. |
-| `RemoteInterpreter` for each process | It starts an interpreter, and the test needs about 3,000 processes. They are forked. |
+| `RemoteInterpreter` for each process | It starts an interpreter, and the test needs thousands of processes. They are forked. |
 
 **What failed.** At first all runs advanced in lockstep. The release of any lock commits every file of its node, so one run's unlock hid another's dirty page, and 0.3.0 passed every restart with locks.
 The runs now take turns, except for their last calls before the fault. The model at first also counted such a commit as a flush, but the manual lets a crash fail that descriptor.

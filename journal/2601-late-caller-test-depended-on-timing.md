@@ -2,7 +2,7 @@
 
 **Symptom.** `test_late_caller_caches_nothing_past_lease` timed out in 4 of 18 runs on two cores or an overloaded machine. Its starved caller still waited on the partitioned node.
 
-**Cause.** The test, in two ways. The caller's kernel stack showed both, in 3 of 16 further runs:
+**Cause.** The test, in two ways. The caller's kernel stack showed both, in 3 of 18 further runs:
 
 | The caller waited in | Why |
 | --- | --- |

@@ -1,4 +1,5 @@
 // Both replicas of a log fail while its records, which have attachments there, are in flight.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/safety_rules.h"
@@ -71,6 +72,16 @@ TEST(SpillTest, OnlyDependentBlocksWait) {
   ASSERT_TRUE(run.cluster.RestartAndWaitUntilIdle());
   EXPECT_EQ(run.ReadHome(run.GetInode(1)), "later");
   EXPECT_EQ(run.ReadHome(run.GetAttachment(1)).size(), kAttachmentSize);
+}
+
+// The writer still has the attachment, so it could store it in another group.
+TEST(SpillTest, LockOfFileIsReleasedWhileItsAttachmentWaits) {
+  FailedLogGroup run;
+  run.log.Append(run.MakeFile(1));
+  ASSERT_TRUE(run.Commit({.images = {{run.GetInode(2), Buffer::CopyFrom("other")}}}));
+  const bool has_returned = run.ReturnsSoon(run.log.CollectBlocks({{run.GetInode(1), 1}}));
+  // An open bug; see docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned), "has_returned");
 }
 
 TEST(SpillTest, DiscardOfAttachmentReleasesItsDependents) {

@@ -1,5 +1,6 @@
 // The demotion, eviction and return of nodes with broken links.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/link_state.h"
@@ -205,6 +206,29 @@ TEST_P(ImpairedNodeTest, KeepsLastCompleteReplicaAndEvictsNoCallerInstead) {
   EXPECT_FALSE(RunUntil(has_unavailable_group, 40s));
   EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("the last complete replica"));
   EXPECT_THAT(ListFencedNodes(), ElementsAre(testing::AnyOf(kFaultyIndex, partner)));
+}
+
+TEST_P(ImpairedNodeTest, CallToLastReplicaWithWrongMtuEnds) {
+  const size_t partner = FindPartner();
+  StartTraffic();
+  RunFor(1s);
+  for (const size_t index : {kFaultyIndex, partner}) DropLargePackets(index);
+  RunFor(20s);
+  // The reply is as large as the request. The call ends with it, or with the fence of the node.
+  const auto call_node = [this](size_t index) -> Task<> {
+    const ReachabilityProbeRequest request{Buffer::CopyFrom(std::string(4 * kKiB, 'x'))};
+    Membership& membership = cluster_.GetMembership(0);
+    while (membership.GetMap().IsLive(incarnations_[index]) &&
+           !co_await membership.Call(ids_[index], request, {rpc::Channel::kBulk})) {
+      co_await Sleep(100ms);
+    }
+  };
+  const bool have_calls_ended =
+      std::ranges::all_of(std::array{kFaultyIndex, partner}, [&](size_t index) {
+        return simulator_.TryRunTask(cluster_.GetMachine(0), call_node(index), 6s).has_value();
+      });
+  // An open bug; see docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(have_calls_ended), "have_calls_ended");
 }
 
 TEST_P(ImpairedNodeTest, EvictsBothReplicasWithoutRule) {

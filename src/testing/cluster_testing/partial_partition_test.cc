@@ -97,6 +97,16 @@ TEST_P(PartialPartitionTest, NewProcessJoinsThroughRelayOfItsSavedMap) {
   EXPECT_TRUE(cluster_.WaitUntil([&] { return cluster_.IsReady(4); }, 10s));
 }
 
+TEST_P(PartialPartitionTest, NewProcessWithoutSavedMapJoinsThroughRelay) {
+  cluster_.Kill(4);
+  cluster_.GetNode(4).map_storage.files.clear();
+  DropFrames(4, active_);
+  cluster_.Start(4);
+  const bool has_joined = cluster_.WaitUntil([&] { return cluster_.IsReady(4); }, 30s);
+  // An open bug; see docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_joined), "has_joined");
+}
+
 TEST_P(PartialPartitionTest, RelaysCallsOfNodeThatReachesOnlyController) {
   for (size_t index = 0; index < 4; ++index) {
     if (index != active_) DropFrames(4, index);

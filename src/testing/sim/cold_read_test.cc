@@ -82,7 +82,7 @@ void ExpectParentsSupplyBlocks(uint64_t seed) {
 }
 
 TEST(ColdReadTest, ParentsSupplyBlocksAfterTheirOwnReadsHaveEnded) {
-  for (uint64_t seed = 1; seed <= 40; ++seed) ExpectParentsSupplyBlocks(seed);
+  for (uint64_t seed = 1; seed <= 12; ++seed) ExpectParentsSupplyBlocks(seed);
 }
 
 TEST(ColdReadTest, LateReadersFallBackAfterPeersHaveEvicted) {

@@ -110,6 +110,42 @@ TEST(DepartureTest, DiskThatReturnsAfterGrantIsNoStayingReplica) {
   EXPECT_FALSE(cluster::IsNodeStaying(farm.GetLatestMap(), node, {}));
 }
 
+// The next three tests show open bugs; see docs/known-issues.md.
+TEST(DepartureTest, FirstDiskThatArrivesAfterGrantIsNoStayingReplica) {
+  DepartureFarm farm({.node_count = 5, .diskless_node_count = 1});
+  const NodeId node = farm.GetMembership(4).GetNodeId();
+  ASSERT_TRUE(farm.RequestDeparture(4, kStop));
+  ASSERT_TRUE(farm.RunTask(4, farm.GetNode(4)->GetDiskManager().AddDisk(farm.AddDisk(4), 0)));
+  farm.GetSimulator().RunFor(5s);
+  const cluster::ClusterMap& map = farm.GetLatestMap();
+  const bool is_staying = map.HasDisk(node) && cluster::IsNodeStaying(map, node, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_staying), "is_staying");
+}
+
+TEST(DepartureTest, SignalKeepsLastReplicaAvailable) {
+  DepartureFarm farm;
+  ASSERT_GT(farm.CountSharedGroups(3, 4), 0);
+  farm.Call(3, &PathClient::WriteFile, "/frame", "frame");
+  farm.CrashNode(4);
+  farm.GetSimulator().RunFor(2s);
+  ASSERT_EQ(farm.CountUnavailableGroups(), 0);
+  // The daemon stops after SIGTERM, whatever the answer is.
+  farm.RequestDeparture(3, kSignal);
+  farm.RemoveNode(3);
+  farm.GetSimulator().RunFor(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(farm.CountUnavailableGroups(), 0), "CountUnavailableGroups");
+}
+
+TEST(DepartureTest, FailureOfPeerAfterGrantLeavesGroupsAvailable) {
+  DepartureFarm farm;
+  ASSERT_GT(farm.CountSharedGroups(3, 4), 0);
+  ASSERT_TRUE(farm.RequestDeparture(3, kStop));
+  farm.KillNode(4, /*is_power_loss=*/true);
+  farm.RemoveNode(3);
+  farm.GetSimulator().RunFor(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(farm.CountUnavailableGroups(), 0), "CountUnavailableGroups");
+}
+
 TEST(DepartureTest, KeepsMajorityOfDisklessControllers) {
   DepartureFarm farm({.node_count = 6, .disk_sizes = {{0, {}}, {1, {}}, {2, {}}}});
   ASSERT_TRUE(farm.RequestDeparture(0, kRestart));

@@ -1,5 +1,6 @@
 // A master crashes while a node without a disk is silent.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/member/footprint_tracker.h"
 #include "cluster/member/footprint_witness.h"
@@ -57,6 +58,13 @@ class CrashedMaster : public FaultTestFarm {
   }
   bool ReadsNewMode() { return (WaitForCall(StartRead()).value().status.mode & 0777) == kNewMode; }
 
+  void ReadOtherFileOfGroup() {
+    Call(master_, &PathClient::WriteFile, "/other", "other");
+    const fs::InodeNumber number = Call(kPeer, &PathClient::GetAttributes, "/other").inode;
+    CHECK(GetGroupId(number) == GetGroupId(inode_));
+    EXPECT_TRUE(RunTask(kSilent, GetFileSystem(kSilent).GetAttributes(number)));
+  }
+
   // Reads a block of `count` groups other than that of the file.
   void UseOtherGroups(GroupId count) {
     for (GroupId group = 0; count > 0; ++group) {
@@ -100,6 +108,15 @@ TEST(GroupUsersTest, FailoverWaitsForUser) {
   ASSERT_TRUE(farm.WaitForCall(farm.StartRead()));
   farm.RunFor(11s);
   EXPECT_FALSE(farm.ChangesFileAfterCrash());
+}
+
+TEST(GroupUsersTest, SilentUserDelaysNoOtherFileOfItsGroup) {
+  CrashedMaster farm;
+  farm.ReadOtherFileOfGroup();
+  farm.RunFor(11s);
+  const bool has_returned = farm.ChangesFileAfterCrash();
+  // An open bug; see docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned), "has_returned");
 }
 
 TEST(GroupUsersTest, FileLockMasterWaitsOnlyForUsers) {
