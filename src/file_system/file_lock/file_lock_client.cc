@@ -245,15 +245,18 @@ Task<> FileLockClient::AwaitCloses(InodeLocks& locks, FileLock request, Incarnat
 
 Task<> FileLockClient::AwaitLocalCloses(InodeLocks& locks, LockedRange range,
                                         std::optional<uint64_t> requester) {
-  for (const FileLock& lock : auto(locks.held)) {
-    if (lock.owner == requester || !lock.range.ConflictsWith(range)) continue;
-    if (locks.HasLockThrough(lock.handle) && co_await callbacks_.is_handle_closed(lock.handle)) {
-      while (locks.HasLockThrough(lock.handle)) co_await locks.changed.Wait();
-    } else if (std::ranges::count(locks.held, lock) > 0) {
-      co_return;
+  // The second pass has a lock whose grant the master has shown to a peer before it arrived here.
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const FileLock& lock : auto(locks.held)) {
+      if (lock.owner == requester || !lock.range.ConflictsWith(range)) continue;
+      if (locks.HasLockThrough(lock.handle) && co_await callbacks_.is_handle_closed(lock.handle)) {
+        while (locks.HasLockThrough(lock.handle)) co_await locks.changed.Wait();
+      } else if (std::ranges::count(locks.held, lock) > 0) {
+        co_return;
+      }
     }
+    co_await locks.mutex.Acquire();
   }
-  co_await locks.mutex.Acquire();
 }
 
 Task<Result<rpc::EmptyResponse>> FileLockClient::HandleAwaitCloses(rpc::CallHeader /*header*/,

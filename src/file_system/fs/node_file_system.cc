@@ -174,6 +174,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           if (handle) RemoveHandle(*std::exchange(handle, std::nullopt), CloseKind::kCompleted);
           return CreateFile(session, parent, name, inode, pending, handle);
         });
+    if (handle) runner_.GetOpenFiles().FindHandle(*handle)->is_opening = false;
     if (!opened && handle) co_await Close(*handle, CloseKind::kInterrupted);
     co_return opened;
   }
@@ -346,6 +347,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           co_return MakeAttributes(session, locked);
         },
         change_call);
+    handle.is_opening = false;
     if (attributes) co_return OpenedFile{id, {*attributes}, has_lost_writes};
     co_await UnlockProgram(id, *handle.file);
     // A refused caller gets here without a session, or before the file's revalidation.

@@ -15,6 +15,9 @@ namespace {
 
 // The share of the memory budget that one cached lock stands for, its inode included.
 constexpr size_t kBytesPerLock = 2 * kKiB;
+constexpr Duration kHandlePollInterval = 1ms;
+// The open of a program can wait for a transfer that waits for the caller who asks about it.
+constexpr Duration kOpeningProgramTimeout = 1s;
 
 Task<> FlushAllFiles(Session& session) {
   // A failure has been logged, and has failed the handles of its file.
@@ -218,7 +221,24 @@ Task<> SessionRunner::FlushBeforeUnlock(InodeNumber inode) {
 }
 
 Task<bool> SessionRunner::IsHandleClosed(HandleId handle) {
-  co_return kernel_cache_ != nullptr&& co_await kernel_cache_->IsHandleClosed(handle);
+  const std::shared_ptr<Handle> state = open_files_.FindHandle(handle);
+  if (!state) co_return kernel_cache_ != nullptr;
+  // An execve(2) and a writable open that race each hold a lock, and ask about the other's. Only
+  // the writer waits for the result, so exactly one fails.
+  const TimePoint deadline = session_->loop.ComputeDeadline(kOpeningProgramTimeout);
+  while (state->is_opening) {
+    if (state->is_writable || session_->loop.GetTime() >= deadline) co_return false;
+    co_await Sleep(kHandlePollInterval);
+  }
+  for (;; co_await Sleep(kHandlePollInterval)) {
+    if (kernel_cache_ != nullptr && co_await kernel_cache_->IsHandleClosed(handle)) co_return true;
+    // During a handover, the RELEASE can be among the saved requests. The next process answers.
+    if (kernel_cache_ != nullptr ||
+        std::ranges::count(session_->restart_reservations.ListNodesReserving(state->file->inode),
+                           session_->membership.GetNodeId()) == 0) {
+      co_return false;
+    }
+  }
 }
 
 void SessionRunner::OnBlockGranted(uint64_t tag, const Block& block) {

@@ -25,7 +25,7 @@ Result<HandleId> OpenFileTable::AddHandle(InodeNumber inode, bool is_writable) {
       (is_writable && writable_handle_count_ == kMaxWritableHandleCount)) {
     return MakePosixError(ENFILE);
   }
-  InsertHandle(++last_handle_id_, inode, is_writable);
+  InsertHandle(++last_handle_id_, inode, is_writable).is_opening = true;
   return last_handle_id_;
 }
 

@@ -203,6 +203,7 @@ struct Handle {
   // has joined.
   Version failure_version = 0;
   Readahead readahead;
+  bool is_opening = false;  // The Open or Create that has added it has no result yet.
 };
 
 // The work of WriteMarks that a fence must not lose.

@@ -11,6 +11,13 @@ constexpr Duration kTransferPollInterval = 200us;
 constexpr Duration kMinReportInterval = 10s;
 constexpr uint64_t kMinLmdbLockFileSize = 128;  // Its header alone takes two cache lines.
 
+// The caller of any other write still has its file open, and can be waiting for the peer that asks.
+bool MayDeferRelease(const Request& request) {
+  if (request.header.opcode != FUSE_WRITE) return request.header.opcode == FUSE_READ;
+  ArgumentReader arguments({request.argument_bytes.data(), request.argument_bytes.size()});
+  return (arguments.ReadStruct<fuse_write_in>().write_flags & FUSE_WRITE_CACHE) != 0;
+}
+
 }  // namespace
 
 file_lock::FileLock FileLockHandlers::ParseLock(Request& request) const {
@@ -165,8 +172,7 @@ Task<bool> FileLockHandlers::IsHandleClosed(fs::HandleId handle) {
   const FuseNodeId node = handles_.GetFile(handle).record->GetNode();
   co_await barrier_.WaitForQueuedRequests(node);
   const auto is_earlier_transfer = [node, now = context_.loop.GetTime()](const Request& request) {
-    return request.node == node && request.start_time <= now &&
-           (request.header.opcode == FUSE_READ || request.header.opcode == FUSE_WRITE);
+    return request.node == node && request.start_time <= now && MayDeferRelease(request);
   };
   while (std::ranges::any_of(unanswered_requests_, is_earlier_transfer)) {
     co_await Sleep(kTransferPollInterval);
