@@ -3,8 +3,10 @@
 import contextlib
 import errno
 import fcntl
+import functools
 import json
 import mmap
+import multiprocessing
 import os
 import shutil
 import signal
@@ -20,7 +22,8 @@ import pytest
 import local_cluster
 from local_cluster import (LAST_RELEASE, NEXT_RELEASE, WUTONG, is_waiting_for_reply, run_wutong,
                            wait_until)
-from posix_support import call_libc, get_errno, requires_release, requires_root, run_command
+from posix_support import (call_libc, get_errno, requires_release, requires_root, run_command,
+                           run_in_processes)
 from remote_interpreter import RemoteInterpreter
 
 LOCK = "fcntl.flock(file, fcntl.LOCK_EX)"
@@ -135,6 +138,37 @@ def test_close_during_restart_releases_lock(cluster):
     for name, lock_file in lock_functions.items():
         with open(cluster.mounts[0] / name, "rb+") as file:
             lock_file(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_lock_and_program_that_are_closed_during_restart_are_free_on_peer(cluster):
+    """The drain defers a RELEASE, so only the next process knows that its handle is closed."""
+    def check_lock(local_path, peer_path):
+        for path, flags in ((local_path, 0), (peer_path, fcntl.LOCK_NB)):
+            with open(path, "rb") as file:
+                fcntl.flock(file, fcntl.LOCK_EX | flags)
+
+    def check_program(local_path, peer_path):
+        for writer_path, runner_path in ((local_path, peer_path), (peer_path, local_path)):
+            open(writer_path, "ab").close()
+            subprocess.run([runner_path], check=True)
+
+    def repeat_check(check, name):
+        while not is_finished.is_set():
+            check(cluster.mounts[2] / name, cluster.mounts[0] / name)
+
+    def restart_repeatedly():
+        try:
+            for _ in range(4):
+                cluster.restart_node(2)
+                cluster.wait_for_health()
+        finally:
+            is_finished.set()
+
+    is_finished, functions = multiprocessing.Event(), [restart_repeatedly]
+    for index, check in enumerate([check_lock, check_program] * 4):
+        shutil.copy("/bin/true", cluster.mounts[0] / str(index))
+        functions.append(functools.partial(repeat_check, check, str(index)))
+    assert set(run_in_processes(functions)) == {0}
 
 
 def test_lost_lock_stays_lost_and_crash_ends_kept_lock(create_cluster):

@@ -42,8 +42,9 @@ void RequestDrain::HandleMessage(DeviceMessage message) {
     case FUSE_FORGET:
     case FUSE_BATCH_FORGET:
       return dispatcher_.DispatchMessage(std::move(message));
-    case FUSE_NOTIFY_REPLY:  // QueueBarrier relies on the dispatch of the earlier requests.
-      DispatchRound();
+    case FUSE_NOTIFY_REPLY:  // QueueBarrier relies on the earlier write-backs and releases.
+      DispatchDeferred(
+          [](const DeviceMessage& deferred) { return deferred.header.opcode == FUSE_RELEASE; });
       return dispatcher_.DispatchMessage(std::move(message));
     default:
       if (MustDispatch(message)) return DispatchMessage(std::move(message));

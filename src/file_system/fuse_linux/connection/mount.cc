@@ -160,7 +160,9 @@ class MountHandlers final : public MessageHandlers {
         !kernel_.IsOwnThread(message.header.pid)) {
       return held_flushes_->push_back(std::move(message));
     }
+    // A marker has the node's own process id too, but must not overtake the deferred requests.
     if (drain_.IsDeferring() && message.header.pid != 0 &&
+        message.header.opcode != FUSE_NOTIFY_REPLY &&
         processes_.IsThreadOfProcess(message.header.pid, getpid())) {
       return sync_calls_.DispatchMessage(std::move(message));
     }
