@@ -51,6 +51,24 @@ def test_nested_mount_follows_rename_by_peer(directories):
     assert output == "frame\n"
 
 
+@requires_root
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a fenced node gets no refresh, so the kernel drops the old name")
+def test_nested_mount_follows_rename_during_fence(cluster):
+    peer, _, local = cluster.mounts
+    (peer / "shot/scratch").mkdir(parents=True)
+    script = ('mount -t tmpfs none shot/scratch; touch shot/scratch/frame; '
+              'kill -STOP "$1"; mv "$0/shot" "$0/final"; kill -CONT "$1"; '
+              'test ! -e shot; ls final/scratch')
+    try:
+        output = subprocess.check_output(
+            ["unshare", "--mount", "sh", "-ec", script, peer, str(cluster.get_pid(2))], cwd=local,
+            text=True, timeout=120)
+    finally:
+        cluster.resume_node(2)
+    assert output == "frame\n"
+
+
 @pytest.mark.xfail(raises=OSError, reason="a fence ends the locks that keep an unlinked file")
 def test_open_file_survives_unlink_during_fence(cluster):
     (cluster.mounts[0] / "frame").write_bytes(b"pixels")

@@ -88,8 +88,8 @@ def test_accepted_loss_leaves_a_clean_file_system(create_cluster, do_nodes_retur
     cluster.check_file_system()
 
 
-def test_repeated_accept_loss_lists_the_paths_of_the_interrupted_run(create_cluster):
-    cluster = create_cluster(5)
+def interrupt_accept_loss(cluster):
+    """Loses nodes 3 and 4, and interrupts the command on node 0. Returns the affected paths."""
     publish_tree(cluster)
     cluster.check_file_system()
     cluster.erase_nodes(3, 4)
@@ -106,10 +106,26 @@ def test_repeated_accept_loss_lists_the_paths_of_the_interrupted_run(create_clus
         command = ["prlimit", f"--fsize={size_limit}", "--core=0", WUTONG, *arguments]
         assert subprocess.run(command, stdout=output, timeout=180).returncode != 0
     assert (cluster.get_data_directory(0) / "accept-loss-paths").exists()  # A reboot keeps it.
+    return expected_paths
+
+
+def test_repeated_accept_loss_lists_the_paths_of_the_interrupted_run(create_cluster):
+    cluster = create_cluster(5)
+    expected_paths = interrupt_accept_loss(cluster)
+    arguments = ["accept-loss", cluster.mounts[0], "--delete-affected-files"]
     other_output = run_wutong("accept-loss", cluster.mounts[1], "--delete-affected-files").stdout
     assert "repeat it there" in other_output
     assert set(list_paths(run_wutong(*arguments).stdout, "affected")) >= expected_paths
     assert list_paths(run_wutong(*arguments).stdout, "affected") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only the machine of the interrupted run has its paths")
+def test_accept_loss_on_another_machine_lists_the_paths_of_the_interrupted_run(create_cluster):
+    cluster = create_cluster(5)
+    expected_paths = interrupt_accept_loss(cluster)
+    output = run_wutong("accept-loss", cluster.mounts[1], "--delete-affected-files").stdout
+    assert set(list_paths(output, "affected")) >= expected_paths
 
 
 def test_cluster_restarts_after_loss_of_every_disk(cluster):

@@ -5,6 +5,9 @@ import contextlib
 import functools
 import mmap
 import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -81,6 +84,33 @@ def test_copy_follows_truncations_by_path(directories, tmp_path):
             contents = copy_contents(source, tmp_path / "copy", COPIES["sendfile"])
             assert len(contents) == size
             assert contents == peer.read_bytes()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the truncating node keeps the file's lock until a timeout of 1 s")
+def test_extension_by_path_does_not_stall_beside_readers_and_another_change(directories):
+    local, peer, third = (directory / "frame" for directory in directories)
+    local.write_bytes(OLD_CONTENTS)
+    stop_event = threading.Event()
+
+    def repeat_call(path, function, *arguments):
+        with open_descriptor(path, os.O_RDONLY) as descriptor:
+            while not stop_event.is_set():
+                function(descriptor, *arguments)
+
+    with ThreadPoolExecutor(3) as pool:
+        calls = [pool.submit(repeat_call, path, os.pread, 100, 0) for path in (local, peer)]
+        calls.append(pool.submit(repeat_call, third, os.fchmod, 0o644))
+        try:
+            for index in range(1, 200):  # Nearly every call stalls.
+                time.sleep(0.02)
+                start_time = time.monotonic()
+                os.truncate(local, len(OLD_CONTENTS) + index * 5000)
+                assert time.monotonic() - start_time < 1
+        finally:
+            stop_event.set()
+    for call in calls:
+        call.result()
 
 
 def test_copy_reaches_closed_overwrite_of_unclosed_append(directories, tmp_path):

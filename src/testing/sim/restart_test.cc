@@ -1,5 +1,6 @@
 // The file system's part of a restart that keeps the open files. See docs/restarts.md.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/farm_test_fixture.h"
 #include "sim/restart_steps.h"
@@ -100,6 +101,22 @@ TEST(RestartTest, CloseOnPeerWaitsUnder6SecondsForFailedRestart) {
       farm.Call(kPeer, &PathClient::WriteFile, "/file", "new");
     EXPECT_LT((farm.GetSimulator().GetTime() - start_time) / 1ms, 6000);
   }
+}
+
+// An expected failure: a restart with over 1,024 open files reserves every older file.
+TEST(RestartTest, CloseOnPeerDoesNotWaitForRestartOfNodeWithOnlyOtherFilesOpen) {
+  RestartFarm farm;
+  farm.Call(0, &PathClient::WriteFile, "/unopened", "old");
+  for (size_t index = 0; index < 1100; ++index) {
+    const std::string path = fmt::format("/asset{}", index);
+    farm.Call(kRestarting, &PathClient::WriteFile, path, "");
+    farm.Call(kRestarting, &PathClient::Open, path, O_RDONLY);
+  }
+  farm.EndFirstProcess();
+  const Duration start_time = farm.GetSimulator().GetTime();
+  farm.Call(kPeer, &PathClient::WriteFile, "/unopened", "new");
+  const int64_t elapsed_ms = (farm.GetSimulator().GetTime() - start_time) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed_ms, 1000), "elapsed_ms");
 }
 
 TEST(RestartTest, CloseOnPeerWaitsForSlowRestart) {
