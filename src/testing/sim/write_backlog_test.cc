@@ -61,7 +61,7 @@ size_t CountLostFiles(FaultTestFarm& farm, const std::string& contents) {
 
 TEST(WriteBacklogTest, LimitFollowsVerySlowDisks) {
   FaultTestFarm farm(MakeOptionsWithLargeBuffers());
-  const std::string contents = GenerateBytes(1, kMiB / 2);
+  const std::string contents = GenerateBytes(1, 768 * kKiB);
   SetDiskRate(farm, 2 * kMiB);
   WriteOpenFiles(farm, contents);
   EXPECT_EQ(CountLostFiles(farm, contents), 0);
