@@ -14,7 +14,7 @@
 | 2.5 MiB/s | 0, 0 | 0, 0 | 30, 0 | 9, 0 |
 | 3 MiB/s | 0, 0 | 0, 0 | 21, 0 | 0, 0 |
 
-At 1.5 MiB/s, some runs of both versions did not end within 10 s of real time, and at 1 MiB/s a call did not return in 10 simulated minutes. I did not trace that.
+At 1 and 1.5 MiB/s, some runs of both versions did not end in 10 simulated minutes. The backlog takes each disk offline, about 40 times in all, and is sent again when it returns. That is a new open bug.
 
 **A wrong guess.** My first test, with files of 512 KiB, passed without the fix too. A writer that has had no room for 2 s flushes each write, so the backlog oscillates.
 

@@ -77,6 +77,23 @@ TEST(WriteBacklogTest, FirstBurstOnVerySlowDisksIsDurableWithinFiveSeconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
+// An expected failure: each repetition of the commits takes the disks offline again.
+TEST(WriteBacklogTest, BurstEndsOnDisksOfOneMebibytePerSecond) {
+  SetLogLevel(LogLevel::kOff);
+  FaultTestFarm farm(MakeOptionsWithLargeBuffers());
+  SetDiskRate(farm, kMiB);
+  std::vector<PendingCall<void>> calls;
+  calls.reserve(kFileCount);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    calls.push_back(farm.StartCall(kWriter, &PathClient::WriteFile, fmt::format("/{}", index),
+                                   GenerateBytes(1, 512 * kKiB)));
+  }
+  farm.RunFor(10min);
+  SetLogLevel(LogLevel::kWarning);
+  const auto pending_count = std::ranges::count_if(calls, [](const auto& call) { return !*call; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pending_count, 0), "pending_count");
+}
+
 TEST(WriteBacklogTest, WritersGetTheBandwidthOfFastDisks) {
   constexpr uint64_t kDiskBytesPerSecond = 200 * kMiB;
   FaultTestFarm farm(MakeOptionsWithLargeBuffers());
