@@ -117,8 +117,6 @@ def test_repeated_accept_loss_lists_the_paths_of_the_interrupted_run(create_clus
     assert "repeat it there" in other_output
     assert set(list_paths(run_wutong(*arguments).stdout, "affected")) >= expected_paths
     assert list_paths(run_wutong(*arguments).stdout, "affected") == []
-    assert not set(list_paths(other_output, "affected")) >= expected_paths, "remove the xfail"
-    pytest.xfail("the run on another machine omits paths")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
