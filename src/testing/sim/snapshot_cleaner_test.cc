@@ -64,6 +64,38 @@ TEST(SnapshotCleanerTest, KeepsTimesOfDirectoryWithIdleWriters) {
   EXPECT_TRUE(GetTimes(farm, 0, "/shot").first <= later_time);
 }
 
+TEST(SnapshotCleanerTest, KeepsModificationTimeThatPrecedesChangeTime) {
+  constexpr size_t kDirectoryCount = 16;
+  SnapshotFarm farm;
+  std::map<std::string, std::pair<fs::Timestamp, fs::Timestamp>> expected_times;
+  for (size_t i = 0; i < kDirectoryCount; ++i) {
+    const std::string path = fmt::format("/{}", i);
+    farm.Call(1, &PathClient::MakeDirectory, path);
+    farm.MakeFiles(path, 0, 70);
+  }
+  const fs::SnapshotId id = farm.Create();
+  for (size_t i = 0; i < kDirectoryCount; ++i) {
+    const size_t index = i % farm.GetNodeCount();
+    const std::string path = fmt::format("/{}", i);
+    for (int file = 0; file < 3; ++file) {
+      farm.Call(index, &PathClient::Unlink, fmt::format("{}/{}", path, file));
+    }
+    const fs::InodeNumber inode = farm.Call(index, &PathClient::GetAttributes, path).inode;
+    const fs::AttributeChanges changes =
+        i < kDirectoryCount / 2 ? fs::AttributeChanges{.modify_time = fs::Timestamp{1000}}
+                                : fs::AttributeChanges{.mode = 0700};
+    ASSERT_TRUE(farm.RunTask(index, farm.GetFileSystem(index).SetAttributes(inode, changes)));
+    expected_times[path] = GetTimes(farm, index, path);
+  }
+  farm.RunFor(200ms);  // Until then, a changed directory's time can still be an estimate.
+  farm.Delete(id);
+  for (size_t index = 0; index < farm.GetNodeCount(); ++index) {
+    for (const auto& [path, times] : expected_times) {
+      EXPECT_TRUE(GetTimes(farm, index, path) == times) << path << " on node " << index;
+    }
+  }
+}
+
 TEST(SnapshotCleanerTest, CleansDirectoryThatItsMasterHoldsExclusively) {
   SnapshotFarm farm;
   farm.Call(1, &PathClient::MakeDirectory, "/shot");

@@ -190,8 +190,9 @@ Task<Result<>> LoadDirectoryTimes(Session& session, const LockedInode& locked) {
 
   InodeStatus& status = directory.inode.status;
   std::optional<Timestamp> time = std::max(stored.time, state.estimate);
-  // This node can have made a change during the scan.
-  if (directory.version > directory.inode_version) {
+  // This node can have made a change during the scan. Without `time`, `status` is current: the
+  // version also rises with a change of a bucket's history, after which the two times can differ.
+  if (time && directory.version > directory.inode_version) {
     time = std::max(time, std::optional(status.change_time));
   }
   if (stored.is_unsettled) time = std::max(time, std::optional(session.GetTimestamp()));

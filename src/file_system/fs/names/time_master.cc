@@ -127,13 +127,13 @@ class TimeMaster : public std::enable_shared_from_this<TimeMaster> {
   }
   void RecordUnknownEstimate() { RecordEstimate(session_.GetTimestamp()); }
 
-  // Logs `value` before it first suspends.
-  Task<> WriteMasterBlock(CachedInode& cached, DirectoryTime value) {
+  // Logs `value`, or the block's removal, before it first suspends.
+  Task<> WriteMasterBlock(CachedInode& cached, std::optional<DirectoryTime> value) {
     session_.membership.GetVersionClock().Observe(stored_.max_version);
     cached.time.is_current = false;
     const BlockNumber number = cached.inode.time_range + DirectoryTime::kMasterIndex;
     Change change(session_);
-    change.PutBlock(number, EncodeTagged(value));
+    change.PutBlock(number, value ? EncodeTagged(*value) : Buffer());
     change.Commit(Visibility::kImmediate);
     co_await session_.metadata.PublishRanges({{number, 1}}, session_.membership);
   }
@@ -243,7 +243,15 @@ class TimeMaster : public std::enable_shared_from_this<TimeMaster> {
     last_complete_check_ = 0;
     repetition_window_end_ = session_.loop.GetTime() + kRepetitionWindow;
     ++session_.loop.GetMetrics().GetValue("fs_directories_settled_total");
-    co_await WriteMasterBlock(*locked->cached, DirectoryTime{time, DirectoryTime::Kind::kSettled});
+    // A holder of IX may have changed nothing. If nobody has estimated either, the inode's two
+    // times still apply, which one settled time cannot express.
+    const InodeStatus& inode_status = locked->GetInode().status;
+    std::optional value(DirectoryTime{time, DirectoryTime::Kind::kSettled});
+    if (stored_.has_permits && stored_.min_version == stored_.max_version &&
+        time == inode_status.change_time && time != inode_status.modify_time) {
+      value.reset();
+    }
+    co_await WriteMasterBlock(*locked->cached, value);
     co_return {};
   }
 
