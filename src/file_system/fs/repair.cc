@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <set>
+
 #include "fs/names/creation.h"
 #include "fs/names/lookup.h"
 #include "fs/names/name_locks.h"
@@ -68,9 +70,22 @@ Task<Result<Version>> EditInode(Session& session, InodeNumber inode, Version ver
   co_return locked.cached->version;
 }
 
+void ForgetLostLinks(Inode& file, const SetLinkCount& repair) {
+  std::set<uint64_t> name_hashes;
+  for (const auto& [directory, name] : repair.entries)
+    name_hashes.insert(HashName(directory, name));
+  if (std::ranges::count(repair.entries, std::pair(file.parent, file.name)) == 0) file.parent = 0;
+  std::vector<QuotaLink>& links = file.quota.links;
+  const auto is_lost = [&](const QuotaLink& link) { return !name_hashes.contains(link.name_hash); };
+  if (std::erase_if(links, is_lost) > 0) file.quota.id = links.empty() ? 0 : links.back().quota_id;
+}
+
 Task<Result<>> ApplyRepair(Session& session, const SetLinkCount& repair) {
   const auto edit = [&repair](Change& change, Inode& inode) {
     inode.status.link_count = repair.link_count;
+    if (!repair.entries.empty() && IsRuleEnabled("repair_forgets_lost_links")) {
+      ForgetLostLinks(inode, repair);
+    }
     if (repair.link_count == 0 || !inode.stale_pages.empty()) change.AddOrphan(repair.inode);
   };
   std::ignore = CO_TRY(co_await EditInode(session, repair.inode, repair.version, edit));

@@ -29,6 +29,8 @@ struct SetLinkCount {
   InodeNumber inode = 0;
   Version version = 0;
   uint32_t link_count = 0;
+  // If not empty, the directory and name of every entry of a file. The inode forgets all others.
+  std::vector<std::pair<InodeNumber, std::string>> entries;
 };
 // Gives an inode that has no entry the one entry `name` in /lost+found.
 struct ReattachInode {

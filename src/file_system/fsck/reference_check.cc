@@ -260,7 +260,11 @@ class ReferenceCheck {
     }
     // A directory's surplus entries disagree with it, and are removed for that.
     if (S_ISDIR(inode.type)) return {};
-    return {fs::SetLinkCount{inode.number, inode.version, entry_count}};
+    fs::SetLinkCount repair{inode.number, inode.version, entry_count};
+    for (const EntryRecord& link : GetLinks(inode.number)) {
+      repair.entries.emplace_back(link.directory, link.entry.name);
+    }
+    return {std::move(repair)};
   }
 
   void CheckLinkCount(const InodeRecord& inode) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "fs/caching/metadata_reader.h"
 #include "fs/quotas/quota_rules.h"
 #include "fs/snapshots/snapshot_client.h"
 #include "sim/small_farm.h"
@@ -255,6 +256,31 @@ TEST(QuotaTest, FileWithTooManyLinksToListStaysCounted) {
   const Totals reported_totals = farm.GetTotals("/show");
   const Totals expected_totals = farm.Walk("/show");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_totals, expected_totals), "reported_totals");
+}
+
+TEST(QuotaTest, RepairOfLinkCountForgetsLostLink) {
+  ExpectRuleIsNeeded("repair_forgets_lost_links", [] {
+    QuotaFarm farm;
+    for (const char* path : {"/show", "/assets"}) farm.MakeTree(path, 0);
+    farm.SetQuota("/show", kGiB);
+    farm.Call(1, &PathClient::Link, "/assets/2", "/show/link");
+    const fs::InodeNumber file = farm.Resolve("/assets/2");
+    fs::NodeFileSystem& file_system = farm.GetFileSystem(0);
+    const auto read_inode = [&] {
+      return farm.RunTask(0, file_system.ReadMetadataBlock(file)).value();
+    };
+    // As the loss of its bucket would, this removes the entry and leaves the inode unchanged.
+    const fs::RemoveEntry loss{file, read_inode().version, farm.Resolve("/show"), "link"};
+    EXPECT_TRUE(farm.RunTask(0, file_system.ApplyRepairs({loss})));
+    const fsck::CheckReport report = farm.RunFileSystemCheck().value();
+    EXPECT_EQ(report.findings.size(), 1);
+    EXPECT_TRUE(farm.RunTask(0, file_system.ApplyRepairs(report.findings.at(0).repairs)));
+    farm.ExpectClean();
+    const bool has_lost_parent = fs::DecodeBlock<fs::Inode>(read_inode())->parent == loss.directory;
+    const bool is_count_right = farm.IsCountRight("/show");
+    EXPECT_NE(has_lost_parent, is_count_right);
+    return is_count_right;
+  });
 }
 
 class QuotaLinkTest : public testing::TestWithParam<uint64_t> {};
