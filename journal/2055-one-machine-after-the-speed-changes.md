@@ -36,5 +36,18 @@ A patched build then disabled each change of [entry 2141](2141-round-trips-under
 | Without both | 11,757 to 12,319 |
 
 So the prefetch costs about half of the gap or more. It starts after a lookup of 1 ms, which here is a wait for a CPU and not for a network, and then adds a `GETATTR` and a read of `/proc` to a saturated machine.
-It stays: with real round trips it lets a node's threads overlap, and [32 threads on 410 machines](2058-the-main-job-and-bad-machines-at-full-size.md) publish 1.7 times as much as with 0.3.0, all changes together.
-A start that depends on the round trip to the master, instead of the lookup's duration, is left to try.
+With real round trips it lets a node's threads overlap, and [32 threads on 410 machines](2058-the-main-job-and-bad-machines-at-full-size.md) publish 1.7 times as much as with 0.3.0, all changes together.
+
+## The fix
+
+A network delays every lookup of a new name, and a busy CPU only some. So the prefetch now starts after six consecutive slow ones, and pauses after 5 s to count again.
+Reading the round trip from the heartbeats was the other option; it needs two more interfaces, and was not built.
+
+| Per second; five alternating runs of 3 s | 0.3.0: median (range) | With the fix | Ratio |
+| --- | --- | --- | --- |
+| `hot-directory --busy` | 12,184 (10,717 to 13,105) | 12,436 (11,847 to 12,838) | 1.02 |
+| `hot-directory` | 17,341 (12,618 to 20,750) | 18,004 (16,972 to 18,821) | 1.04 |
+| `end-to-end --busy` | 3,880 (3,824 to 4,168) | 3,895 (3,759 to 4,167) | 1.00 |
+| `end-to-end` | 6,001 (4,187 to 6,472) | 5,830 (5,793 to 6,089) | 0.97 |
+
+All four are within the ranges of 0.3.0. No test in CI checks the rule, because it depends on times.

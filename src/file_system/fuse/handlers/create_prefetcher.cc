@@ -5,6 +5,10 @@ namespace {
 
 // A hint takes about a tenth of this, and one more GETATTR.
 constexpr Duration kMinSlowLookupDuration = 1ms;
+// A network delays every lookup of a new name, and a busy CPU only some.
+constexpr int kMinSlowCreateCount = 6;
+// Hints make the lookups fast, so they pause after this time to show whether they are still needed.
+constexpr Duration kSlowNetworkLifetime = 5s;
 constexpr Duration kMaxConcurrentCreateInterval = 100ms;
 constexpr Duration kActivityLifetime = 1s;
 
@@ -22,9 +26,9 @@ void CreatePrefetcher::RecordCompletion(const Request& request) {
     RecordCreate(request);
   } else if (request.header.opcode == FUSE_LOOKUP) {
     inspected_ids_.erase(request.call->thread_id);  // Its hint would come too late.
-    if (now < request.start_time + kMinSlowLookupDuration) return;
-    const auto activity = activities_.find(request.inode);
-    if (activity != activities_.end()) activity->second.slow_lookup_time = now;
+    if (const auto activity = activities_.find(request.inode); activity != activities_.end()) {
+      activity->second.has_slow_lookup = now >= request.start_time + kMinSlowLookupDuration;
+    }
   } else if (request.forbids_timeout && MayBeLocked(request.inode)) {
     tasks_.Spawn(PrefetchName(request.call->thread_id, request.inode));
   }
@@ -54,6 +58,11 @@ void CreatePrefetcher::RecordCreate(const Request& request) {
   if (!is_new && activity.creator_id != request.call->thread_id &&
       now < activity.create_time + kMaxConcurrentCreateInterval) {
     activity.concurrent_create_time = now;
+    slow_create_count_ = activity.has_slow_lookup ? slow_create_count_ + 1 : 0;
+    if (slow_create_count_ == kMinSlowCreateCount) {
+      slow_create_count_ = 0;
+      slow_network_end_ = now + kSlowNetworkLifetime;
+    }
   }
   activity.creator_id = request.call->thread_id;
   activity.create_time = now;
@@ -63,8 +72,8 @@ bool CreatePrefetcher::HasQueuedCreates(fs::InodeNumber directory) const {
   const auto activity = activities_.find(directory);
   return activity != activities_.end() &&
          context_.loop.GetTime() <
-             std::min(activity->second.concurrent_create_time, activity->second.slow_lookup_time) +
-                 kActivityLifetime;
+             std::min(activity->second.concurrent_create_time + kActivityLifetime,
+                      slow_network_end_);
 }
 
 bool CreatePrefetcher::MayBeLocked(fs::InodeNumber directory) const {

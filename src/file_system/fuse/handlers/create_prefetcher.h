@@ -28,7 +28,7 @@ class CreatePrefetcher {
     ThreadId creator_id = ThreadId::kInvisible;
     TimePoint create_time;
     TimePoint concurrent_create_time = TimePoint::min();
-    TimePoint slow_lookup_time = TimePoint::min();
+    bool has_slow_lookup = false;  // The latest one, which a CREATE follows under the same lock.
   };
 
   void RecordCreate(const Request& request);
@@ -41,6 +41,8 @@ class CreatePrefetcher {
   const IntrusiveList<Request>& unanswered_requests_;
   std::map<fs::InodeNumber, Activity> activities_;
   TimePoint next_sweep_time_;
+  int slow_create_count_ = 0;  // Consecutive concurrent creates whose lookup was slow.
+  TimePoint slow_network_end_;
   std::set<ThreadId> inspected_ids_;  // Their paths are being read.
   TaskScope tasks_{context_.loop};
 };
