@@ -132,3 +132,42 @@ So the move of a single master seems to cost its previous node 9 s of CPU time, 
 
 **Questions.** Are the stalls at peak load gone, now that [nodes no longer spill to one group](2067-all-nodes-spilled-to-one-group.md)? Only hundreds of saturated machines have shown them.
 And does the burst keep its speed when [names are prefetched only on a slow network](2055-one-machine-after-the-speed-changes.md)? The run repeats the second one, without the broken links.
+
+Commit e740fb56 with the new prefetch rule ran on 410 other machines. That cost 171 core-hours.
+
+| Seconds until 90% had finished; three alternating runs | The limit | Wutong | Median against the limit: half; 90% |
+| --- | --- | --- | --- |
+| Main job | 2.33, 2.51, 2.55 | 5.61, 6.41, 5.93 | 3.0; **2.4** |
+| On busy cores | 2.79, 2.94, 2.77 | 6.59, 6.48, 6.45 | 2.4; **2.3** |
+| Burst | 1.37, 1.51, 1.42 | 4.13, 4.97, 6.88 | 5.0; **3.5** |
+
+A publish made 11.2 to 11.5 calls. With 32 threads, it made 8.2 to 8.4, 350,000 to 359,000 files were published in 15 s, and the longest took 7.9, 6.5 and 6.2 s.
+So the prefetch rule changed nothing that exceeds the spread between clusters. The burst's own spread is large, and its slowest run had 433 route searches against 18 and 40.
+
+| The main job's median run | Share of the time | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Whole publish | | 66 | 524 |
+| Create | 37% | 15.0 | 404 |
+| Close | 13% | 7.5 | 66 |
+| Rename | 17% | 8.2 | 101 |
+| The next machine's verification | 31% | 16.4 | 170 |
+
+Half of the machines had finished at 4.4 s, 90% at 5.9 s, and the last at 12.4 s. Up to the 90%, they were idle for 43% of the time; the network stack took 26%, the node 18% and the hosts 10%.
+The last three had lost 57 to 64% of their CPU time to their hosts. What stands in the way is the same as in the first run.
+
+| Event at peak load | Files/s | Longest publish, s | Second run |
+| --- | --- | --- | --- |
+| A pause; a crash; an old disk | 14,200 to 14,600 | 3.5 | 3.4 |
+| 200 ms of delay; a slow disk | 14,500 | 3.2 | 6.0 |
+| A snapshot | 13,800 | 1.9 | 3.3 |
+| A controller's crash, and the next one's pause | 14,000 | 1.9 | 10.0 |
+| A rack is cut off, and loses power. | 11,700 | **6.3** | 12.1 |
+| It returns. | 13,800 | Under 1.5 | 6.8 |
+| 107 restarts, one every 0.8 s; nine were refused | 11,600 | **8.2** on one machine, and up to 12.3 on the restarting ones | 20.8 |
+
+All 5,553,037 acknowledged files were read back on other machines. No node without a fault was fenced. `fsck` was not run.
+
+**Every fault of one machine now stays under 6 s, and the rate no longer decays.** The rack's stall has a traced cause: two nodes made a standby controller take the term 1.6 s into the cut,
+probably because the cut did not reach all machines at once. The leases started again, so the fence came after 4.8 s, and the 38 recoveries took 1.3 s. The 8.2 s of one machine is not traced.
+
+**This run does not prove the fix.** Its machines were more alike: at second 170, the emptiest disk had 30% and the median 46%, which is within the old margin too. The two before it had machines that were demoted for minutes.

@@ -664,6 +664,8 @@ the [manual](../README.md#manual) describes the present.
 - [`fsck` and `accept-loss` failed beside one broken link](2062-fsck-used-no-relay.md)
 - [A killed node never exited, and its watchdog did not notice](2066-a-killed-node-never-exited.md)
 - [All nodes spilled their new files to one group](2067-all-nodes-spilled-to-one-group.md)
+- [A snapshot's deletion replaced modification times with change times](2068-snapshot-deletion-replaced-modification-times.md)
+- [`accept-loss` left a lost link in its inode](2069-repair-kept-a-lost-link.md)
 - [A peer's `close` waited 30 s for a node that died during its restart](2363-close-waited-for-a-failed-restart.md)
 - [Eight stalled calls stalled the whole snapshot mount](2386-stalled-calls-of-the-snapshot-mount.md)
 - [`cp` through Samba exited with 0 for a file that a crash had emptied](2400-smb-close-confirmed-a-lost-file.md)
