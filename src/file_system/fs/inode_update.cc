@@ -172,11 +172,23 @@ Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenF
   co_return {};
 }
 
+// Keeps peers from changing the returned attributes until FileSystem::EndAppend.
+Task<Result<Attributes>> DeferReleaseForReading(Session& session, InodeNumber inode) {
+  const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode));
+  session.locks.DeferRelease(inode);
+  session.locks.LimitDeferralToReading(inode);
+  co_return MakeAttributes(session, locked);
+}
+
 }  // namespace
 
 Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
                                           const AttributeChanges& changes,
                                           PendingResult<Attributes>& pending) {
+  // Without a size, this resumes the deferral of an earlier truncation, and changes nothing.
+  if (changes.defers_release && !changes.size) {
+    co_return co_await DeferReleaseForReading(session, inode);
+  }
   session.inode_prefetcher.RecordUpdate(inode);
   if (!changes.size) CO_TRY(co_await session.space.WaitForUpdateSpace(inode));
   if (changes.size > kMaxUncheckedInodeBytes) CO_TRY(co_await WaitForRemovalSpace(session, inode));

@@ -277,19 +277,22 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request,
     if (attributes.status.size != changes.size) co_return MakePosixError(EIO);
   } else {
     changes.defers_release = changes.size && record->HasReadableHandle();
-    if (changes.defers_release) {
-      context.appends.BeginTruncation(request, record->GetAttributes().serial_number);
-    }
+    const uint64_t serial_number = record->GetAttributes().serial_number;
+    if (changes.defers_release) context.appends.BeginTruncation(request, serial_number);
     attributes = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
       return context.file_system.SetAttributes(request.inode, changes, &request.status);
     }));
+    if (changes.defers_release) {
+      attributes.status.size = co_await context.appends.PrepareTruncationReply(
+          request, serial_number, attributes.status.size);
+    }
   }
   RecordInodeChange(context, request, request.inode, request.node);
   if (changes.size) {
     // A truncation must not wait for a synchronization: it blocks the write-back that one may need.
     record->RecordCall(request.call, KernelInode::Effect::kChangesAttributes);
     record->RecordTruncation(attributes.status.size);
-    context.checksums.RecordTruncation(request.inode, *changes.size);
+    context.checksums.RecordTruncation(request.inode, attributes.status.size);
     if (changes.size == 0) handles.RecordEmptyFile(request.inode);
     // Like a reader, its thread can sleep on the last page, which it then zeroes.
     context.cache.RecordReader(record, request.call->thread_id);

@@ -17,6 +17,8 @@ constexpr Duration kPositionedWriteTimeout = 30s;
 constexpr Duration kUnknownSizeProbeDelay = 5ms;
 // Replaces kProbeTimeout for a truncation, once a request may be that of such a rename.
 constexpr Duration kTruncationEndDelay = 5ms;
+// After that delay, no probe reports the truncation's end, and page fills may still block it.
+constexpr Duration kUnlockedTruncationLifetime = 10s;
 
 bool IsFullRequest(const AppendCalls::WritePart& part, size_t size) {
   return part.is_direct ? size > kMaxTransferSize - Buffer::kPageSize
@@ -139,7 +141,36 @@ void AppendCalls::BeginTruncation(const Request& request, uint64_t serial_number
 Task<> AppendCalls::EndTruncationAfterDelay(fs::InodeNumber inode, std::shared_ptr<Append> append) {
   append->is_ending = true;
   co_await Sleep(kTruncationEndDelay);
-  if (IsCurrent(inode, *append) && append->is_ending) EndCall(inode);
+  if (!append->is_ending) co_return;
+  ReleaseWithoutProof(inode, *append);
+  co_await Sleep(kUnlockedTruncationLifetime);
+  if (IsCurrent(inode, *append) && append->has_timed_out) EndCall(inode);
+}
+
+// The wait for the peers' kernels can outlast the deferral, as behind a peer's own truncation.
+Task<uint64_t> AppendCalls::PrepareTruncationReply(Request& request, uint64_t serial_number,
+                                                   uint64_t size) {
+  const fs::InodeNumber inode = request.inode;
+  if (size > 0 && !MayBeTruncating(inode)) {
+    const Result<fs::Attributes> attributes =
+        co_await file_system_.SetAttributes(inode, {.defers_release = true}, &request.status);
+    if (request.status.is_abandoned) co_return size;  // The kernel has ended the call.
+    if (attributes) size = std::min(size, attributes->status.size);
+    if (!appends_.contains(inode)) BeginTruncation(request, serial_number);
+    appends_.at(inode)->has_timed_out = !attributes;
+    appends_.at(inode)->is_ending = false;
+  }
+  if (const auto found = appends_.find(inode);
+      found != appends_.end() && found->second->is_truncation) {
+    found->second->reply_time = loop_.GetTime();
+  }
+  co_return size;
+}
+
+bool AppendCalls::MayApplyUnlockedTruncation(fs::InodeNumber inode) const {
+  const auto found = appends_.find(inode);
+  return found != appends_.end() && found->second->is_truncation && found->second->has_timed_out &&
+         found->second->reply_time;
 }
 
 bool AppendCalls::MayBeTruncating(fs::InodeNumber inode) const {
@@ -236,6 +267,10 @@ Task<> AppendCalls::ReleaseAfterTimeout(fs::InodeNumber inode, Append& append) {
     co_await Sleep(kProbeTimeout);
   } while ((append.is_append || (append.is_full && loop_.GetTime() < deadline)) &&
            (!append.reply_time || loop_.GetTime() < *append.reply_time + kProbeTimeout));
+  // The timeout must not expire just as the kernel applies a truncation's reply.
+  if (append.is_truncation && append.reply_time) {
+    co_await Sleep(std::max<Duration>(*append.reply_time + kProbeTimeout - loop_.GetTime(), 0ns));
+  }
   ReleaseWithoutProof(inode, append);
 }
 

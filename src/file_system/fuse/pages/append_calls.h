@@ -39,7 +39,12 @@ class AppendCalls {
   // Call before a truncation with AttributeChanges::defers_release. Until its end, the kernel
   // discards every other size and waits for the page fills, so those could not show a peer's.
   void BeginTruncation(const Request& request, uint64_t serial_number);
+  // Call just before the reply to that truncation to `size`. Locks the file again if the lock was
+  // given up meanwhile. Returns the size for the reply, which a peer may then have lowered.
+  Task<uint64_t> PrepareTruncationReply(Request& request, uint64_t serial_number, uint64_t size);
   bool MayBeTruncating(fs::InodeNumber inode) const;
+  // Whether the kernel may be applying the reply to a truncation that no longer has the lock.
+  bool MayApplyUnlockedTruncation(fs::InodeNumber inode) const;
   // Implements KernelCache::RequestAppendEnd.
   void RequestEnd(fs::InodeNumber inode);
   // Does the same for each call that may send another request. Returns whether there is one.

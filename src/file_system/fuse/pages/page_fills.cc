@@ -90,11 +90,12 @@ Task<Result<uint64_t>> PageFills::LowerKernelSize(InodePointer record) {
     const uint64_t size = record->GetAttributes().status.size;
     if (!kernel_size || *kernel_size <= size) co_return kernel_size.value_or(0);
     // The kernel discards each refresh during a local call that changes the size. A truncation
-    // keeps the file's lock, but a write-through WRITE may be waiting for these pages. The kernel
-    // repeats a read-ahead that has failed.
-    const bool may_be_deadlocked = !context_.kernel.GetFeatures().supports_direct_mappings &&
-                                   context_.checksums.IsMappable(inode) &&
-                                   !context_.appends.MayBeTruncating(inode);
+    // that has lost the file's lock, or a write-through WRITE, may be waiting for these pages. The
+    // kernel repeats a read-ahead that has failed.
+    const bool may_be_deadlocked =
+        context_.appends.MayApplyUnlockedTruncation(inode) ||
+        (!context_.kernel.GetFeatures().supports_direct_mappings &&
+         context_.checksums.IsMappable(inode) && !context_.appends.MayBeTruncating(inode));
     if (!may_be_deadlocked) refresh_count = 0;
     if (refresh_count == kMaxRefreshCount || context_.loop.GetTime() > deadline)
       co_return MakePosixError(EINTR);
