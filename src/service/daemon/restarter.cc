@@ -76,7 +76,8 @@ Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path)
       mount != nullptr && mount->GetHandleGeneration().value_or(node_.GetHandleGeneration()) != 0) {
     feature_level = std::max(feature_level, cluster::kHandleGenerationFeatureLevel);
   }
-  CO_TRY(co_await CheckSuccessor(program, config_path, config_, feature_level));
+  CO_TRY(co_await CheckSuccessor(program, config_path, config_, node_.GetOptions().cluster_id,
+                                 feature_level));
   CO_TRY(CheckDisksRespond(loop_));
   CO_TRY(co_await WaitForDeparture());
   absl::Cleanup cancel_departure = [this] { node_.CancelDeparture(); };

@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "cluster/map/feature_level.h"
 #include "daemon/dependency_checks.h"
+#include "daemon/start_checks.h"
 #include "fuse_linux/procfs/proc_reader.h"
 #include "host/child_process.h"
 #include "rpc/versions.h"
@@ -23,6 +24,8 @@ namespace {
 constexpr Duration kCheckTimeout = 20s;
 constexpr Duration kCheckPollInterval = 5ms;
 constexpr char kCheckOutputFile[] = "handover-check";
+// In HandoverRequest::settings, but not fixed.
+constexpr char kAddressSetting[] = "address";
 constexpr std::string_view kConfirmation = "the handover is possible";
 
 struct HandoverRequest {
@@ -32,8 +35,10 @@ struct HandoverRequest {
 };
 
 // The settings that the mount and the saved state depend on.
-std::map<std::string, std::string> ListFixedSettings(const config::NodeConfig& config) {
+std::map<std::string, std::string> ListFixedSettings(const config::NodeConfig& config,
+                                                     uint64_t cluster_id) {
   return {{"name", config.name},
+          {"the cluster of credentials_file", fmt::format("{:016x}", cluster_id)},
           {"runtime_directory", config.runtime_directory},
           {"data_directory", config.data_directory},
           {"mount_point", config.mount_point},
@@ -51,9 +56,11 @@ void SetInheritance(const SavedNode& saved, bool is_inherited) {
 }  // namespace
 
 Task<Result<>> CheckSuccessor(host::Path program, host::Path config_path,
-                              const config::NodeConfig& config, uint32_t feature_level) {
-  const Buffer request =
-      Encode(HandoverRequest{SavedNode::kFormatTag, feature_level, ListFixedSettings(config)});
+                              const config::NodeConfig& config, uint64_t cluster_id,
+                              uint32_t feature_level) {
+  std::map<std::string, std::string> settings = ListFixedSettings(config, cluster_id);
+  settings[kAddressSetting] = config.address.ToString();
+  const Buffer request = Encode(HandoverRequest{SavedNode::kFormatTag, feature_level, settings});
   const host::Path output_path = config.runtime_directory / kCheckOutputFile;
   CO_TRY(host::RemoveRecursively(output_path));
   const pid_t pid = CO_TRY(host::StartChildProcess(
@@ -85,15 +92,18 @@ Result<> ConfirmHandover(const host::Path& config_path, const std::string& reque
                      feature_level);
   }
   const config::NodeConfig config = TRY(config::LoadConfig(config_path));
-  for (const auto& [key, value] : ListFixedSettings(config)) {
+  const uint64_t cluster_id = TRY(security::ReadCredentials(config.credentials_file)).cluster_id;
+  for (const auto& [key, value] : ListFixedSettings(config, cluster_id)) {
     if (!settings.contains(key) || settings.at(key) == value) continue;
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} has changed from {:?} to {:?}, which needs a stop and a start", key,
                      settings.at(key), value);
   }
-  TRY(security::ReadCredentials(config.credentials_file));
   TRY(security::CheckCredentialsOwner(config.credentials_file));
   TRY(CheckDependencies(config));
+  const auto address = settings.find(kAddressSetting);
+  TRY(CheckNextStart(config,
+                     address == settings.end() ? std::nullopt : std::optional(address->second)));
   fmt::print("{}\n", kConfirmation);
   return {};
 }

@@ -23,7 +23,8 @@ struct SavedNode {
 
 // Asks `program` whether it can continue this node with the present contents of `config_path`.
 Task<Result<>> CheckSuccessor(host::Path program, host::Path config_path,
-                              const config::NodeConfig& config, uint32_t feature_level);
+                              const config::NodeConfig& config, uint64_t cluster_id,
+                              uint32_t feature_level);
 // The other end of that. `request` is its last argument.
 Result<> ConfirmHandover(const host::Path& config_path, const std::string& request);
 

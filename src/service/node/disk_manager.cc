@@ -1,22 +1,17 @@
 #include "node/disk_manager.h"
 
 #include "block/block_disk.h"
+#include "node/known_disk_paths.h"
 #include "runtime/combinators.h"
 
 namespace wutong::node {
 namespace {
 
-constexpr const char* kKnownPathsFile = "disks";
 constexpr Duration kOpenTimeout = 10s;
 // Longer than systemd waits for a device at boot.
 constexpr Duration kDeviceTimeout = 2min;
 constexpr Duration kDeviceRetryInterval = 500ms;
 constexpr size_t kMinMemoryShareBytes = 256 * kKiB;
-
-struct KnownPaths {
-  static constexpr uint8_t kFormatTag = 0xe4;
-  std::set<std::string> paths;
-};
 
 // The store is destroyed first.
 struct StoreOwner {
@@ -42,9 +37,7 @@ DiskManager::DiskManager(EventLoop& loop, DiskOpener open_disk, cluster::MapStor
 Task<Result<>> DiskManager::OpenDisks(std::vector<std::string> paths, uint64_t size_if_new) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   if (storage_ != nullptr) {
-    const Result<Buffer> contents = co_await storage_->Load(kKnownPathsFile);
-    known_paths_ =
-        DecodeTagged<KnownPaths>(contents.value_or(Buffer())).value_or(KnownPaths()).paths;
+    known_paths_ = co_await LoadKnownDiskPaths(*storage_);
     std::erase_if(known_paths_,
                   [&](const auto& path) { return std::ranges::count(paths, path) == 0; });
   }
