@@ -57,6 +57,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<> SettleDirectoryTimes() override {
     if (Session* session = runner_.GetSession()) co_await SettleBeforeLeaving(*session);
+    // This is the last call before the node leaves. An earlier log's recovery may be stalled.
+    constexpr Duration kWithdrawalTimeout = 3s;
+    if (runner_.GetSession() == nullptr) co_return;
+    co_await RunWithTimeout(runner_.Run<void>(WaitForWithdrawals), kWithdrawalTimeout);
   }
 
   bool HasUnflushedFiles() const override {

@@ -1,5 +1,7 @@
 #include <fmt/chrono.h>
 
+#include <ranges>
+
 #include "cli/command.h"
 #include "daemon/json_codec.h"
 #include "daemon/mount_lookup.h"
@@ -34,9 +36,33 @@ void PrintFailures(const Json& failures) {
   }
 }
 
+using FailureMap = std::map<std::pair<int64_t, std::string>, Json>;  // By time and node.
+
+// One crash can record a file twice: in the log's recovery, and in the node's next process. This
+// keeps each node's latest entry for a path, with the worst state of all its entries.
+void RemoveRepeatedFiles(FailureMap& failures) {
+  std::map<std::pair<std::string, std::string>, Json*> latest_files;  // By node and path.
+  for (auto& [key, failure] : failures | std::views::reverse) {
+    for (Json& file : failure.at("files")) {
+      const auto [entry, is_new] = latest_files.try_emplace({key.second, file.at("path")}, &file);
+      if (is_new) continue;
+      Json& latest = *entry->second;
+      if (!file.value("is_synced", false)) latest["is_synced"] = false;
+      if (file.value("has_lost_writes", false)) latest["has_lost_writes"] = true;
+      file = nullptr;
+    }
+  }
+  for (auto& [key, failure] : failures) {
+    std::erase(failure.at("files").get_ref<Json::array_t&>(), Json());
+  }
+  std::erase_if(failures, [](const auto& entry) {
+    return entry.second.at("files").empty() && entry.second.at("omitted_count") == 0;
+  });
+}
+
 // Joins the records, and the parts of records, of one node and second, and sorts them by time.
 Json MergeFailures(const std::vector<Json>& parts) {
-  std::map<std::pair<int64_t, std::string>, Json> failures;
+  FailureMap failures;
   for (const Json& part : parts) {
     const auto [entry, is_new] =
         failures.try_emplace({part.at("recovery_time"), part.at("node")}, part);
@@ -46,6 +72,7 @@ Json MergeFailures(const std::vector<Json>& parts) {
     failure["omitted_count"] =
         failure.at("omitted_count").get<uint64_t>() + part.at("omitted_count").get<uint64_t>();
   }
+  RemoveRepeatedFiles(failures);
   Json merged = Json::array();
   for (auto& [key, failure] : failures) merged.push_back(std::move(failure));
   return merged;

@@ -22,6 +22,7 @@ constexpr size_t kConcurrentReadCount = 16;
 // A read stalls while its group is unavailable.
 constexpr Duration kInspectionTimeout = 5s;
 constexpr Duration kStagingTimeout = 2s;
+constexpr Duration kWithdrawalPollInterval = 20ms;
 
 // By inode number: the parent and name. The parent is 0 if the inode names no entry.
 struct Locations {
@@ -178,6 +179,13 @@ uint64_t GetRecordPosition(BlockNumber number) {
   return (number - kInterruptedWriteRange.first) * kPositionsPerRecord;
 }
 
+// A recovery stages its record, if the log has marks, before the incarnation leaves the map.
+Task<bool> MayHaveRecoveryRecord(Session& session, Incarnation incarnation) {
+  if (session.membership.GetMap().incarnations.contains(incarnation)) co_return true;
+  const Result<Block> block = co_await session.metadata.Read(GetRecoveryRecordNumber(incarnation));
+  co_return block && block->IsPresent();
+}
+
 }  // namespace
 
 BlockNumber GetRecoveryRecordNumber(Incarnation incarnation) {
@@ -237,6 +245,32 @@ Task<> RecordRecoveredMarks(Session& session, wal::RecoveredLog log) {
   if (!co_await RunWithTimeout(session.metadata.StageRanges({{number, 1}}), kStagingTimeout)) {
     session.membership.GetScope().Spawn(session.loss_index.AnnounceRecord(number));
   }
+}
+
+Task<Result<>> WaitForWithdrawals(Session& session) {
+  const cluster::Membership& membership = session.membership;
+  const cluster::RestartReservation& reservation =
+      membership.GetMap().nodes.at(membership.GetNodeId()).restart;
+  // Calls are waiting for this restart, whose next process inherits the marking incarnations.
+  if (reservation.state == cluster::RestartReservation::State::kActive &&
+      reservation.incarnation == membership.GetIncarnation()) {
+    co_return {};
+  }
+  const InterruptionBacklog& backlog = session.open_files.GetInterruptionBacklog();
+  const auto is_pending = [&](Incarnation incarnation) {
+    return incarnation == backlog.crashed_incarnation
+               ? !backlog.resumed_inodes.empty()
+               : backlog.marking_incarnations.contains(incarnation);
+  };
+  std::set<Incarnation> incarnations = backlog.marking_incarnations;
+  incarnations.insert(backlog.crashed_incarnation);
+  incarnations.erase(session.membership.GetIncarnation());
+  for (const Incarnation incarnation : incarnations) {
+    while (is_pending(incarnation) && co_await MayHaveRecoveryRecord(session, incarnation)) {
+      co_await Sleep(kWithdrawalPollInterval);
+    }
+  }
+  co_return {};
 }
 
 Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,

@@ -27,6 +27,10 @@ Task<> ListFileOfPeer(Session& session, std::string node_name, InodeNumber inode
 // Durably records the marks of a replayed log.
 Task<> RecordRecoveredMarks(Session& session, wal::RecoveredLog log);
 
+// Call before the node leaves. Lets WriteMarks withdraw the entries that an earlier incarnation's
+// marks have become, which no later start could tell from those of a crash.
+Task<Result<>> WaitForWithdrawals(Session& session);
+
 // Implements NodeFileSystem::ListInterruptedWrites.
 Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
                                                           InterruptedWritesQuery query);
