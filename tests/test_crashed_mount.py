@@ -170,7 +170,10 @@ def test_started_reads_are_repeated_and_started_changes_are_not(cluster):
         cluster.start_node(2)
         assert mapper.read_result() == "b'new'"
         assert changer.read_result() == "ECONNABORTED"
-        holder.process.kill()
+        unlock_result = holder.evaluate_expression("fcntl.flock(file, fcntl.LOCK_UN)")
+        # On a slow machine, the pause outlasts the lease of the holder's node.
+        assert unlock_result == "None" or (unlock_result == "EIO"
+                                           and "was fenced" in cluster.read_log(0))
         assert lock_waiter.read_result() == "None"
 
 

@@ -151,6 +151,18 @@ def test_write_back_fails_if_peer_has_changed_its_page_or_its_file_during_fence(
     assert (peer / "same_page").read_bytes()[:2] == b"MP"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all pages have one version")
+def test_store_survives_write_of_peer_to_other_page_during_fence(cluster):
+    local_path, peer_path, _ = (mount / "image" for mount in cluster.mounts)
+    peer_path.write_bytes(b"o" * (PAGE_SIZE + 1))
+    with RemoteInterpreter(local_path) as mapper:
+        mapper.evaluate_expression(DIRTY_FIRST_BYTE)
+        with cluster.keep_nodes_paused(0):
+            write_byte(peer_path, PAGE_SIZE)
+        result = mapper.evaluate_expression("mapping.flush()")
+    assert (result, peer_path.read_bytes()[::PAGE_SIZE]) == ("None", b"MP")
+
+
 @pytest.mark.parametrize("truncated_size", [0, 1])
 def test_write_back_after_fence_undoes_no_truncation(cluster, truncated_size):
     local, peer, _ = cluster.mounts
