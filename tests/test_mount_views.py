@@ -13,7 +13,6 @@ import time
 from pathlib import Path
 
 import pytest
-import seccomp
 
 from local_cluster import WUTONG, read_mount_table, run_wutong, wait_until
 from posix_support import get_errno, requires_root, run_command
@@ -272,6 +271,8 @@ def test_sandbox_keeps_noexec_that_it_adds_as_node_mounts(propagating_cluster, t
     """strace delays the unmount of the dead mount, and the sandbox adds the flag meanwhile."""
     cluster = propagating_cluster
     mount = cluster.mounts[2]
+    device = mount.stat().st_dev
+    dead_device = f"{os.major(device)}:{os.minor(device)}"
     cluster.stop_node(2)
     (trace_path := tmp_path / "trace").touch()
     with (start_sandbox(mount, "true") as sandbox,
@@ -279,7 +280,8 @@ def test_sandbox_keeps_noexec_that_it_adds_as_node_mounts(propagating_cluster, t
         wait_until(lambda: "MNT_DETACH" in trace_path.read_text(), interval=0.005)
         subprocess.run(["nsenter", "--target", sandbox.name, "--mount", "mount", "-ic", "-o",
                         "remount,bind,noexec", "none", mount], timeout=60)
-        is_late = "DELAYED" in trace_path.read_text().partition("MNT_DETACH")[2]
+        is_late = not re.search(rf" {dead_device} / {mount} \S*noexec",
+                                (sandbox / "mountinfo").read_text())
         start.wait()
         wait_until(lambda: cluster.is_node_ready(2))
         if is_late:
@@ -309,15 +311,6 @@ threading.Thread(target=run_sandbox).start()
 """
 
 
-def disable_namespace_listing():
-    """Fails NS_MNT_GET_NEXT and NS_MNT_GET_PREV in this process, as Linux before 6.12 does."""
-    rules = seccomp.SyscallFilter(seccomp.ALLOW)
-    for request in (0x8010b70b, 0x8010b70c):
-        rules.add_rule(seccomp.ERRNO(errno.ENOTTY), "ioctl",
-                       seccomp.Arg(1, seccomp.MASKED_EQ, 0xffffffff, request))
-    rules.load()
-
-
 @requires_root
 @pytest.mark.skipif(KERNEL_VERSION < (6, 12), reason="NS_MNT_GET_NEXT needs Linux 6.12")
 def test_new_mount_stays_read_only_in_namespace_without_process(propagating_cluster):
@@ -326,19 +319,6 @@ def test_new_mount_stays_read_only_in_namespace_without_process(propagating_clus
                           stdout=subprocess.PIPE) as process:
         view = Path(f"/proc/{int(process.stdout.readline())}/root{mount}")
         replace_mount(propagating_cluster, "stop")
-        assert get_errno((view / "new").touch) == errno.EROFS
-
-
-@requires_root
-@pytest.mark.xfail(reason="/proc does not list that namespace", raises=AssertionError, strict=True)
-def test_namespace_without_process_stays_read_only_on_earlier_kernel(propagating_cluster):
-    cluster = propagating_cluster
-    with subprocess.Popen([sys.executable, "-c", READ_ONLY_THREAD, cluster.mounts[2]],
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        view = Path(f"/proc/{int(process.stdout.readline())}/root{cluster.mounts[2]}")
-        cluster.stop_node(2)
-        subprocess.run([WUTONG, "local", "start", cluster.directory, "2"], check=True,
-                       preexec_fn=disable_namespace_listing, timeout=180)
         assert get_errno((view / "new").touch) == errno.EROFS
 
 
