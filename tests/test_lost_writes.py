@@ -273,14 +273,18 @@ def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event)
     (peer / "staging").mkdir()
     for name in ("replaced", "appended"):
         (peer / name).write_bytes(b"old")
-    modes = {"staging/created": "wb", "exclusive": "xb", "replaced": "wb", "appended": "ab",
-             "synced": "wb", "rerun": "wb"}
+    for name in ("reserved", "empty"):
+        (peer / name).touch()
+    modes = {"staging/created": "wb", "exclusive": "xb", "replaced": "wb", "reserved": "wb",
+             "empty": "r+b", "appended": "ab", "synced": "wb", "rerun": "wb"}
     with contextlib.ExitStack() as stack:
         writers = {name: stack.enter_context(RemoteInterpreter(mount / name, mode))
                    for name, mode in modes.items()}
         for name in ("staging/created", "appended", "synced", "rerun"):
             assert writers[name].evaluate_expression("file.write(b'head')") == "4"
         assert writers["synced"].evaluate_expression("os.fsync(file)") == "None"
+        assert writers["synced"].evaluate_expression(
+            f"os.open('{mount}/lock', os.O_RDONLY | os.O_CREAT) > 0") == "True"
         cluster.restart_node(2)
         (mount / "closed").write_bytes(b"complete")
         if event == "crash":
@@ -293,10 +297,22 @@ def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event)
             cluster.stop_node(2)
             cluster.start_node(2)
         assert writers["replaced"].evaluate_expression("file.write(b'tail')") == "ENOTCONN"
+    lost_names = ("staging/created", "exclusive", "replaced", "reserved", "empty")
     for directory in (mount, peer):
-        for name in ("staging/created", "exclusive", "replaced", "staging"):
+        for name in (*lost_names, "staging"):
             check_errno(errno.EIO, os.rename, directory / name, directory / "frame")
-    wait_until(lambda: list_lost_paths(peer) == {"/staging/created", "/exclusive", "/replaced"})
+    wait_until(lambda: list_lost_paths(peer) == {f"/{name}" for name in lost_names})
+
+
+def test_stop_marks_new_file_whose_writer_a_crash_has_failed(cluster):
+    """A peer's read has committed the write, so the crash itself drops nothing."""
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "partial", "wb") as writer:
+        assert writer.evaluate_expression("file.write(b'head')") == "4"
+        assert (peer / "partial").read_bytes() == b"head"
+        crash_and_start(cluster)
+        cluster.stop_node(2)
+    check_no_new_name(peer / "partial")
 
 
 @expect_wrong_errno("no process sees a write to a mount that has ended")

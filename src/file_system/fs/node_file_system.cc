@@ -560,6 +560,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return;
     co_await UnlockProgram(id, *handle->file);
+    if (!handle->is_writable && kind == CloseKind::kDisconnected && !handle->has_refused_write) {
+      // A writer from before the node's crash.
+      co_await StoreLoss(handle->file->inode, [&] { return handle->failure_version; });
+    }
     if (!handle->is_writable) co_return RemoveHandle(id, kind);
     std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
       // Writes through a shared mapping arrive after the last flush. A failure fails the handle.

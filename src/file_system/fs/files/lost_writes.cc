@@ -157,10 +157,9 @@ Task<Result<>> LostWrites::RecordRefusedWrite(Handle& handle) {
 Task<Result<>> LostWrites::RecordDisconnection(OpenFile& file) {
   LockedInode locked = CO_TRY(co_await LockInodeForRead(session_, file.inode));
   const Inode& inode = locked.GetInode();
-  if (inode.status.link_count == 0 || inode.data_version > file.known_data_version ||
-      HasLoss(*locked.cached)) {
-    co_return {};
-  }
+  const bool has_data_of_peer =
+      inode.status.size > 0 && inode.data_version > file.known_data_version;
+  if (inode.status.link_count == 0 || has_data_of_peer || HasLoss(*locked.cached)) co_return {};
   RecordLoss(file.inode, {.data_version = inode.data_version, .is_listed = true});
   locked = LockedInode();
   co_await WaitUntilStored(file.inode);

@@ -12,7 +12,7 @@ void HandleTable::CloseAllHandles(TaskScope& scope) {
   closes.reserve(files_.size());
   for (const auto& [handle, file] : files_) {
     // A gateway keeps complete files open, and its clients repeat the writes that fail.
-    const bool is_unfinished = file.needs_flush && IsNewFile(file.inode) &&
+    const bool is_unfinished = file.mode.is_writable && IsNewFile(file.inode) &&
                                !context_.processes.IsGateway(file.opener_process_id);
     closes.push_back(CloseHandle(
         handle, is_unfinished ? fs::CloseKind::kDisconnected : fs::CloseKind::kInterrupted));

@@ -146,7 +146,7 @@ void MountKeeper::ReportNewFiles() {
     released_handles.insert(message.GetArguments().ReadStruct<fuse_release_in>().fh);
   }
   for (const SavedOpenFile& file : RecoverHandlers(memory_, unanswered_uniques_).open_files) {
-    if (file.needs_flush && file.is_new_file && !released_handles.contains(file.handle) &&
+    if (file.is_writable && file.is_new_file && !released_handles.contains(file.handle) &&
         !IsGateway(file.opener_process_id)) {
       RecordLoss(file.inode);
     }
