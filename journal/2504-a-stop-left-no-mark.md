@@ -20,3 +20,5 @@ The `> log` of each job that runs across a stop is marked too, and no directory 
 
 **Still open** (`test_peer_learns_of_write_that_fails_after_mount_has_ended`). A file that had data at its open, or was synchronized, gets no mark. Its state equals that of a flushed file whose writer makes no further call, which must stay usable.
 Neither does any file if the watchdog is killed too, or beyond the 256 files of a report.
+
+**What the first version missed.** It took a peer's empty file for that peer's rewrite, skipped a writer that an earlier crash had failed (`test_stop_marks_new_file_whose_writer_a_crash_has_failed`), and marked a lock file that a read-only `open` had created.

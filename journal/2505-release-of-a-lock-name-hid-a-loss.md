@@ -1,12 +1,13 @@
-# The removal of a lock name succeeded after a crash had dropped its guarded write
+# A failed attempt to make a lock name's release report a loss
 
-**Found by** independent, model-run testing. [Entry 2366](2366-losses-that-stay-unreported.md) left it open, because a refused `unlink` would keep the lock taken for good, and because no request tells a lock from a temporary name.
+**Found by** independent, model-run testing. After a crash has dropped a guarded write, the removal of the lock name succeeds. [Entry 2366](2366-losses-that-stay-unreported.md) left it open, because a refused `unlink` would keep the lock taken for good.
 
-**Fix.** The call removes the name and then fails with `EIO`, as an unlock does. The kernel's entry is expired as for an aborted request.
-It fails only if the node created the name before the crash, and the caller's process has a writable descriptor that the crash has failed and that has given no error yet. That is one report for each descriptor, so a cleanup after an error succeeds.
+**Attempt.** The call removed the name and then failed with `EIO`, as an unlock does. It did so if the node had created the name before the crash, and the caller's process had a writable descriptor that the crash had failed and that had given no error yet.
+That passed a test of `unlink` and `rmdir`, also across a restart.
 
-**Test.** `test_release_of_lock_name_reports_dropped_guarded_write`.
+**Why it was undone.** A campaign of 4 minutes had 5 violations among 260,630 operations: clients with an idle, failed descriptor got `EIO` from the `unlink` of unrelated links.
+A job whose log a crash has failed would get it from the cleanup of its temporary files, which succeeds on 0.3.0. No request tells those names from a lock.
 
-**Cost.** A job whose log has failed unnoticed gets one `EIO` from the removal of an older temporary name. The removal of a name from before the node's last start visits each open handle.
+Requiring that this descriptor's own write was dropped would make that rarer, but was not built: such a job would still fail, and a script's `rmdir` or a release by `rename` would still succeed. The writer's `close` and the next holder's `fsync` do report the loss.
 
-**Still open** (`test_release_by_another_process_reports_dropped_guarded_write`). A release by another process, such as a script's `rmdir`, or by `rename`, succeeds. Failing those would fail each task's cleanup and publish on that node after any crash. The writer's `close` reports the loss.
+**Test.** `test_release_of_lock_name_reports_dropped_guarded_write` is expected to fail.

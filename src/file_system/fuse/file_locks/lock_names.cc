@@ -82,23 +82,6 @@ Task<bool> LockNames::AppendBeforeRemoval(const Removal& removal) {
   co_return true;
 }
 
-bool LockNames::ReportLostGuardedWrites(fs::InodeNumber directory, const std::string& name,
-                                        ThreadId thread_id) {
-  const std::optional<Creation> creation = ExtractCreation(ComputeKey(directory, name));
-  if (!creation || creation->time != TimePoint::min()) return false;
-  bool has_loss = false;
-  for (auto& [handle, file] : context_.state.open_files) {
-    if (!file.has_unreported_loss || file.is_closing ||
-        file.opener_process_id != context_.processes.FindProcessId(thread_id) ||
-        context_.processes.IsGateway(file.opener_process_id)) {
-      continue;
-    }
-    file.has_unreported_loss = false;
-    has_loss = true;
-  }
-  return has_loss;
-}
-
 Task<> LockNames::CommitBeforeRemovalByPeer(fs::InodeNumber inode) {
   std::set<fs::InodeNumber> inodes;
   for (const Creation& creation :

@@ -31,11 +31,6 @@ class LockNames {
   // If this node has created one of the names so, appends every process's writes since then to the
   // log. Returns whether there were any. See RemovalAdmission.
   Task<bool> AppendBeforeRemoval(const Removal& removal);
-  // Replaces RecordRemovedName for an unlink or rmdir, which must fail if this returns true: this
-  // node has created the name before a crash, which has failed a writer of that process without a
-  // report.
-  bool ReportLostGuardedWrites(fs::InodeNumber directory, const std::string& name,
-                               ThreadId thread_id);
   // Implements KernelCache::PrepareRemovalByPeer.
   Task<> CommitBeforeRemovalByPeer(fs::InodeNumber inode);
 

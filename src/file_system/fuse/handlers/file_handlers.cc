@@ -304,7 +304,6 @@ Result<uint64_t> FileHandlers::RecordWriteResult(HandleTable::OpenFile& file, si
     file.is_dirty = true;
     written_bytes_ += size;
   } else {
-    file.has_unreported_loss = false;
     handles_.ReportWriteFailure("write", file.inode, offset.error());
   }
   return offset;
@@ -430,7 +429,6 @@ Task<Result<>> FileHandlers::FlushFile(HandleTable::OpenFile& file, std::string_
   const Result<> result = co_await flush;
   handles_.MirrorFlushState(file.inode);
   if (!result) {
-    file.has_unreported_loss = false;
     handles_.ReportWriteFailure(operation, file.inode, result.error());
     co_return result;
   }

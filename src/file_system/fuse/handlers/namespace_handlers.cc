@@ -563,14 +563,9 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolde
                : context.file_system.RemoveDirectory(request.inode, key.name, &request.status);
   });
   if (inode) {
-    // As with a failed unlock, the lock is released. The kernel does not apply this change.
-    if (holders.GetNames().ReportLostGuardedWrites(request.inode, key.name,
-                                                   request.call->thread_id)) {
-      RecordAbortedChange(context, request);
-      request.SendError(EIO);
-    }
     RecordNameChange(context, request, key, *inode);
     RecordLostLink(context, request, *inode, nodes);
+    holders.GetNames().RecordRemovedName(request.inode, key.name);
     request.SendReply();
   }
   if (region_handle) co_await UnlockEnvironment(context, *region_handle);

@@ -30,7 +30,6 @@ struct OpenFile {
   // RocksDB does not start unless it can rename its text file LOG, which must therefore get no lost
   // writes. So each write through this handle is synchronous, and its failure is no loss.
   bool is_diagnostic_log = false;
-  bool has_unreported_loss = false;  // A crash has failed this writer, and no call has said so.
   bool is_closing = false;
   bool was_listed = false;
   std::unique_ptr<ListingOffsets> listing_offsets;  // Set if a 32-bit program listed it first.

@@ -232,7 +232,6 @@ void RequestDispatcher::RecoverState(const SavedHandlers& saved,
     const bool has_failed = !context_.file_system.CheckHandle(file.handle);
     has_unreported_crash_ |= file.needs_flush;
     if (file.is_directory) continue;
-    handles_.BeginCall(file.handle)->has_unreported_loss = has_failed && file.needs_flush;
     InodeRecord& record = *handles_.GetFile(file.handle).record;
     record.BeginPageDrop(/*includes_all_pages=*/true);
     record.EndPageDrop(/*includes_all_pages=*/true);

@@ -57,8 +57,7 @@ std::vector<SavedOpenFile> HandleTable::SaveHandles() const {
                      .writer = file.writer.SaveState(),
                      .is_program = file.is_program,
                      .is_new_file = IsNewFile(file.inode),
-                     .is_diagnostic_log = file.is_diagnostic_log,
-                     .has_unreported_loss = file.has_unreported_loss});
+                     .is_diagnostic_log = file.is_diagnostic_log});
     if (file.listing_offsets) saved.back().listing_offsets = file.listing_offsets->GetOffsets();
   }
   return saved;
@@ -85,7 +84,6 @@ void HandleTable::RestoreHandle(const SavedOpenFile& saved) {
   }
   file.is_program = saved.is_program;
   file.is_diagnostic_log = saved.is_diagnostic_log;
-  file.has_unreported_loss = saved.has_unreported_loss;
   MirrorHandle(saved.handle, saved.is_directory);
   std::vector<file_lock::FileLock> locks = context_.file_system.ListRestoredLocks(file.inode);
   std::erase_if(locks, [&saved](const auto& lock) { return lock.handle != saved.handle; });

@@ -86,7 +86,6 @@ struct SavedOpenFile {
   bool is_program = false;
   bool is_new_file = false;  // See HandleTable::IsNewFile.
   bool is_diagnostic_log = false;
-  bool has_unreported_loss = false;
 };
 
 // The kernel inode of an open regular file.
