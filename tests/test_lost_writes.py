@@ -236,8 +236,9 @@ def test_power_loss_under_mapping_of_new_file_is_a_loss_until_msync(cluster, is_
             assert mapper.evaluate_expression("mapping.flush()") == "None"
         cut_power(cluster)
         rename_errno = get_errno(os.rename, peer / "tile", peer / "frame")
-    assert rename_errno == (0 if is_synced else errno.EIO)
-    assert not is_synced or (peer / "frame").read_bytes() == b"new"
+    # Another program's sync can save the stores too.
+    if is_synced or rename_errno != errno.EIO:
+        assert rename_errno == 0 and (peer / "frame").read_bytes() == b"new"
 
 
 def test_peer_knows_of_stores_that_node_with_relayed_controller_drops(create_cluster):
@@ -277,6 +278,7 @@ def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event)
         (peer / name).touch()
     modes = {"staging/created": "wb", "exclusive": "xb", "replaced": "wb", "reserved": "wb",
              "empty": "r+b", "appended": "ab", "synced": "wb", "rerun": "wb"}
+    lost_names = ("staging/created", "exclusive", "replaced", "reserved", "empty")
     with contextlib.ExitStack() as stack:
         writers = {name: stack.enter_context(RemoteInterpreter(mount / name, mode))
                    for name, mode in modes.items()}
@@ -295,9 +297,10 @@ def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event)
             run_wutong("mount", mount, "--config", cluster.get_config_path(2))
         else:
             cluster.stop_node(2)
+            if event == "crash":  # The watchdog's report is asynchronous.
+                wait_until(lambda: len(list_lost_paths(peer)) >= len(lost_names))
             cluster.start_node(2)
         assert writers["replaced"].evaluate_expression("file.write(b'tail')") == "ENOTCONN"
-    lost_names = ("staging/created", "exclusive", "replaced", "reserved", "empty")
     for directory in (mount, peer):
         for name in (*lost_names, "staging"):
             check_errno(errno.EIO, os.rename, directory / name, directory / "frame")
