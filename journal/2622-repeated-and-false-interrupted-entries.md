@@ -2,7 +2,7 @@
 
 **Found by** independent, model-run testing.
 
-**Repeated lines.** Records are written without a lock, so several can name one file: the recovery of a crashed node's log and that node's next process each write one, and so does each killed writer of a log.
+**Repeated lines.** Records are written without a lock, so several can name one file: the recovery of a crashed node's log and that node's next process each write one, if a write has failed while the node was down. So does each killed writer of a log.
 The command printed all of them. It now keeps each node's latest entry for a path, which counts as synced only if all of them do. Entries of different nodes stay, because each names a failure of its own.
 
 **A complete file.** A restart leaves the marks of its open files in the log, in case the next program fails. The recovery lists them, and the next process withdraws that record about 0.1 s later.
