@@ -266,8 +266,9 @@ class WriteSetPlanner {
     const auto get_cost = [&](const DiskAccount& disk) -> std::optional<int64_t> {
       if (disk.id == usual_target || disk.status == nullptr || HasObsoleteCopy(group, disk.id))
         return std::nullopt;
-      const int64_t free_bytes = disk.capacity_bytes - disk.status->used_bytes;
-      return free_bytes > 0 ? std::optional(-free_bytes) : std::nullopt;
+      const int64_t room_bytes =
+          disk.capacity_bytes - disk.status->used_bytes + disk.GetStoredBytes(id);
+      return room_bytes > 0 ? std::optional(-room_bytes) : std::nullopt;
     };
     return ledger_.ChooseDisk({}, get_cost).value_or(usual_target);
   }

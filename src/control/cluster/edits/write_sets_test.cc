@@ -105,6 +105,23 @@ TEST_F(WriteSetTest, EachOfTwoReturningDisksJoinsBeforeItIsDisplaced) {
   for (const NodeId node : absent_nodes) EXPECT_TRUE(joined_nodes.contains(node)) << node;
 }
 
+TEST_F(WriteSetTest, DeclinedMergeGoesToDiskWithMostRoomForGroup) {
+  for (const NodeId node : {0, 1}) Fence(node);
+  CommitEpoch();
+  for (const NodeId node : {0, 1}) Join(node);
+  CommitEpoch();
+  ASSERT_EQ(ListMergeNodes(), (std::vector<NodeId>{0, 1}));
+  // Node 1 has the least free space, but it has most of the group already.
+  for (NodeId node = 0; node < 5; ++node) {
+    DiskStatus status{node + 1, kGiB, (node <= 1 ? 1020 : 1000) * kMiB, /*write_counter=*/1000};
+    if (node == 1) status.groups = {{0, 100 * kMiB}};
+    reports.RecordStatus(map, node, {status}, {});
+  }
+  ReplaceMergeTarget(GetGroup(), GetDisk(0), GetGroup().merge_epoch);
+  CommitEpoch();
+  EXPECT_EQ(ListMergeNodes(), (std::vector<NodeId>{1, 0}));
+}
+
 TEST_F(WriteSetTest, AddsSubstituteInEpochOfFence) {
   const Epoch epoch = map.epoch;
   const NodeId substitute = FenceHome();
