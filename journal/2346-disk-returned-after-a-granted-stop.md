@@ -9,3 +9,5 @@
 **Open.** A node that has never had a disk is still not recorded, so its first `disk add` must not run beside its own stop.
 
 **Test.** `DepartureTest.DiskThatReturnsAfterGrantIsNoStayingReplica`.
+
+**Cost.** The stop of a node without a working disk needs a controller, or waits 10 s.

@@ -9,3 +9,5 @@
 **What remains.** The list is lost with that machine.
 
 **Test.** `test_repeated_accept_loss_lists_the_paths_of_the_interrupted_run`.
+
+**Cost.** None for file calls.

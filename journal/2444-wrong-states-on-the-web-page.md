@@ -12,3 +12,5 @@
 | A viewer without the key saw the paths of quotas. | Both views shared one list of warnings. | That view has inode numbers. | `test_path_of_exceeded_quota_needs_the_key` |
 
 **What remains.** A read that the kernel's cache serves reaches no node, and so counts for no directory. `wutong status` and `wutong quota list` show the paths of quotas to every local user.
+
+**Cost.** Each read that reaches the node also updates a counter of its directory. That was not timed.

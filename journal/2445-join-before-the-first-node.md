@@ -7,3 +7,5 @@
 **Fix.** `wutong join` repeats its query for up to 5 s while the map has no node and level 0.
 
 **Test.** That test reaches the interval only by chance, so it was not seen to fail a second time.
+
+**Cost.** A join beside a first controller that never joins fails up to 5 s later.

@@ -11,3 +11,5 @@ The same test saw `ESTALE` in 3 of 710 opens while a peer renamed an ancestor, b
 **What remains.** The lookup of `..` still walks once, so a watched directory can give `ESTALE` during such a rename. A directory that has an alias gives `ESTALE` as before, now after 16 walks.
 
 **Tests.** `test_handle_of_watched_directory_outlasts_eviction_of_its_entry`, `test_handles_of_directories_open_while_peer_renames_their_ancestor`.
+
+**Cost.** A handle whose path keeps changing takes up to 16 walks before its error.
