@@ -15,7 +15,8 @@ from .execution import Execution, run_steps_in_turn
 from .scenarios import Scenario, Step
 
 CHANGES = ("write_page", "append_record", "write_frame", "store_page")
-FLUSHES = ("sync_file", "sync_mapping", "close_file", "unlock_file", "rename_file", "run_child")
+CHECKED_FLUSHES = ("sync_file", "sync_mapping", "close_file", "unlock_file", "rename_file")
+FLUSHES = (*CHECKED_FLUSHES, "run_child")  # The child ignores the result of its close.
 RELEASES = ("close_file", "unlock_file")
 PEER_CHANGES = ("overwrite_page", "append_to_path", "overwrite_under_lock",
                 "overwrite_second_record", *CHANGES)
@@ -156,7 +157,7 @@ class FaultModel:
                 index < self.start and index not in self._unflushed_indexes):
             return False
         return next((self._results[item] == "EIO" for item in range(index, len(self._steps))
-                     if self._steps[item].operation in FLUSHES
+                     if self._steps[item].operation in CHECKED_FLUSHES
                      and self._steps[item].name == step.name and self._steps[item].is_local), False)
 
     def _list_variants(self):
