@@ -14,3 +14,5 @@ and the next start with `paranoid_checks=false` deleted it with 1,000 durable ke
 **Test.** `test_refused_move_keeps_log_unreadable_only_for_its_thread`.
 
 **What remains.** A start within those 4 s, or after the node's next crash, restart or fence, which forget the thread. Another process that copies the file later now publishes it, as on any other node.
+
+The rule was later removed: a file with data always stays readable.
