@@ -297,6 +297,12 @@ the [manual](../README.md#manual) describes the present.
 - [The gateways are tested with Linux's own clients](2405-tests-with-linux-clients.md)
 - [An independent check of the tests that were loosened before 0.3.0](2447-review-of-loosened-tests.md)
 - [A test of a merge raced with the substitute's copy](2065-a-merge-test-raced-with-the-substitutes-copy.md)
+- [Which limits of the client side have a fix](2528-the-limits-at-the-kernel-boundary-again.md)
+- [Which limits of storage and control have a fix](2556-limits-of-storage-and-control.md)
+- [The manual's contradictions and weakened promises](2581-contradictions-and-weakened-promises.md)
+- [A differential test of restarts, crashes and fences](2600-differential-restart-test.md)
+- [The test of a late caller failed on two cores](2601-late-caller-test-depended-on-timing.md)
+- [A test for the main thread that cannot finish its exit](2602-test-of-the-blocked-exit.md)
 
 ## Single bugs
 
@@ -354,6 +360,18 @@ the [manual](../README.md#manual) describes the present.
 - [A job under `flock` published an empty frame after a pause or a crash](2364-refused-write-of-a-former-holder.md)
 - [An NFS 3 client that had lost its lock overwrote a peer's record](2401-nfs-3-write-bypassed-a-lost-lock.md)
 - [`rename` and `wutong rm` removed the regions of a peer's Berkeley DB environment](2440-regions-removed-by-rename-or-batch.md)
+- [An NFS client that had lost its lock published a partial file](2520-partial-file-after-a-failed-nfs-read.md)
+- [Two NFS clients shared one report of lost writes](2521-nfs-writes-are-stable.md)
+- [An NFS 3 client got `EIO` under a new lock](2522-nfs-3-client-that-locks-again.md)
+- [A `rename` replaced a region that a peer had just created](2523-rename-onto-an-absent-region.md)
+- [A release gave up on a stalled commit after 10 s](2524-a-release-waits-for-every-commit.md)
+- [A fence kept a holder's writes in a file that another process had written](2525-a-buffer-has-one-writer-beside-a-lock.md)
+- [A fenced node's buffered writes changed a running program](2526-buffered-writes-changed-a-running-program.md)
+- [The watchdog recorded nested mounts only every 5 s](2527-each-nested-mount-is-recorded.md)
+- [A late write revived a deleted block on the target of a resync](2550-resync-revived-a-deleted-block.md)
+- [A lock's release dropped buffered data after 10 minutes of full disks](2553-lock-release-dropped-data-on-full-disks.md)
+- [An `execve` deadlocked with a peer's writer](2604-execve-deadlocked-with-a-writer.md)
+- [A peer opened a running program for writing just after its node had rejoined](2606-program-locks-return-after-a-rejoin.md)
 
 ### Controllers, membership and restores
 
@@ -443,6 +461,9 @@ the [manual](../README.md#manual) describes the present.
 - [A disk returned after its node's stop was granted](2346-disk-returned-after-a-granted-stop.md)
 - [The callers of a removed node waited forever](2441-authenticated-refusal.md)
 - [An ephemeral join into a new cluster was told to upgrade](2445-join-before-the-first-node.md)
+- [File handles opened other files after a restore from below feature level 4](2551-file-handles-below-feature-level-4.md)
+- [A disk acknowledged writes of an epoch that it had not saved](2552-write-of-an-epoch-that-no-disk-had-saved.md)
+- [A restored etcd member with a removed id left no quorum](2555-restored-etcd-member-with-a-removed-id.md)
 
 ### Upgrades
 
@@ -455,6 +476,7 @@ the [manual](../README.md#manual) describes the present.
 - [Releases of a lock name that left a guarded write uncommitted](1541-releases-that-commit-too-little.md)
 - [A crashed node that returned to 0.3.0 issued a directory's alias twice](2060-alias-issued-twice-after-a-return-to-0.3.0.md)
 - [Health was `ok` while an earlier release disabled fixes](2442-health-during-an-upgrade.md)
+- [No incarnation runs below feature level 3](2580-no-incarnation-below-level-3.md)
 
 ### Space and full disks
 
@@ -578,6 +600,8 @@ the [manual](../README.md#manual) describes the present.
 - [A returned disk did not restore a lost index leaf](2384-reconstruction-of-a-lost-leaf.md)
 - [A repair near a disk's quota kept stalling reads](2385-quota-that-stalls-only-some-periods.md)
 - [The list of an interrupted `accept-loss` did not survive a reboot](2387-list-of-an-interrupted-accept-loss.md)
+- [A node that stores under 8 MiB/s kept exceeding 5 s](2554-write-buffers-of-a-very-slow-node.md)
+- [A merge alternated between two disks that could not hold its group](2557-merge-that-no-chosen-disk-could-hold.md)
 
 ### Mounts and commands
 
@@ -674,6 +698,8 @@ the [manual](../README.md#manual) describes the present.
 - [No warning named an overdue snapshot](2443-overdue-snapshot.md)
 - [Wrong states on the web page](2444-wrong-states-on-the-web-page.md)
 - [The handle of a watched directory gave `ESTALE`](2446-handle-of-a-watched-directory.md)
+- [A restart passed its check, and then ended the mount](2621-restart-with-a-configuration-that-cannot-start.md)
+- [`wutong interrupted` repeated a file, and listed a complete one](2622-repeated-and-false-interrupted-entries.md)
 
 ### Mapped files and the page cache
 
@@ -711,6 +737,7 @@ the [manual](../README.md#manual) describes the present.
 - [`sendfile` ended at the old size while the reader's node restarted](2221-close-waits-for-a-restarting-reader.md)
 - [An extending `truncate` waited for 1 s](2222-extending-truncation-waited-for-itself.md)
 - [A job that evicted a small file blocked the event loop](2421-evicting-thread-inherits-priority.md)
+- [Two truncations by path stalled for 30 s beside mapped readers](2620-two-truncations-stalled-mapped-readers.md)
 
 ### Directories and names
 
@@ -862,6 +889,13 @@ the [manual](../README.md#manual) describes the present.
 - [A crash's report did not pass a broken link](2362-exit-report-takes-a-relay.md)
 - [NFS clients missed a loss, and could not remove a refused file](2365-lost-writes-through-nfs.md)
 - [Three losses that stay unreported](2366-losses-that-stay-unreported.md)
+- [A copy of a partial file fails at its target](2500-a-copy-fails-at-its-target.md)
+- [RocksDB did not open after a crash or a pause](2501-rocksdb-could-not-rename-its-text-log.md)
+- [A former holder published a partial file through a new descriptor](2502-former-holders-new-descriptor.md)
+- [A loss of power dropped the stores of a mapped frame unreported](2503-a-mark-for-mapped-stores.md)
+- [After a stop or an unmount, a job published its partial frame](2504-a-stop-left-no-mark.md)
+- [A failed attempt to make a lock name's release report a loss](2505-release-of-a-lock-name-hid-a-loss.md)
+- [After an earlier restart, a former holder's refused write was no loss](2506-earlier-fence-hid-a-refused-write.md)
 
 ### Other
 
@@ -898,3 +932,5 @@ the [manual](../README.md#manual) describes the present.
 - [Faults of quotas and snapshots that an administrator's trial found](1861-faults-that-an-administrator-meets.md)
 - [A lent priority that never ended](1881-lent-priority-that-never-ended.md)
 - [The deletion of a snapshot never ended](2140-snapshot-deletion-waited-for-idle-master.md)
+- [A parent in the cooperative cache refused its children](2603-parents-refused-their-children.md)
+- [A closed lock or program was still busy on a peer during a restart](2605-closed-file-was-busy-during-a-restart.md)
