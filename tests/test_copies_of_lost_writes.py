@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -119,6 +120,10 @@ def test_open_of_partial_file_refuses_only_a_copy(cluster):
     (peer / "after_close").write_bytes(b"data")
     with (peer / "partial").open("rb"), RemoteInterpreter(peer / "other_process", "wb"):
         pass
+    assert (peer / "partial").read_bytes() == b"head"
+    with (peer / "partial").open("rb") as file, ThreadPoolExecutor(1) as pool:
+        assert pool.submit(file.read).result() == b"head"  # From the page cache.
+        (peer / "after_read_by_other_thread").write_bytes(b"data")
     with (peer / "partial").open("rb"):
         (peer / "log").open("ab").close()
         (peer / "partial").open("r+b").close()

@@ -277,7 +277,7 @@ def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event)
     for name in ("reserved", "empty"):
         (peer / name).touch()
     modes = {"staging/created": "wb", "exclusive": "xb", "replaced": "wb", "reserved": "wb",
-             "empty": "r+b", "appended": "ab", "synced": "wb", "rerun": "wb"}
+             "empty": "r+b", "appended": "ab", "synced": "wb", "rerun": "wb", "stale": "wb"}
     lost_names = ("staging/created", "exclusive", "replaced", "reserved", "empty")
     with contextlib.ExitStack() as stack:
         writers = {name: stack.enter_context(RemoteInterpreter(mount / name, mode))
@@ -289,6 +289,8 @@ def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event)
             f"os.open('{mount}/lock', os.O_RDONLY | os.O_CREAT) > 0") == "True"
         cluster.restart_node(2)
         (mount / "closed").write_bytes(b"complete")
+        assert writers["stale"].evaluate_expression("file.write(b'head')") == "4"
+        (peer / "stale").write_bytes(b"complete")
         if event == "crash":
             cluster.kill_nodes(2)
         (peer / "rerun").write_bytes(b"complete")
@@ -305,6 +307,19 @@ def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event)
         for name in (*lost_names, "staging"):
             check_errno(errno.EIO, os.rename, directory / name, directory / "frame")
     wait_until(lambda: list_lost_paths(peer) == {f"/{name}" for name in lost_names})
+
+
+def test_stop_waits_for_marks_that_need_lock_of_paused_peer(create_cluster):
+    cluster = create_cluster(5)
+    peer, reader, mount = cluster.mounts[0], *cluster.mounts[3:]
+    with RemoteInterpreter(mount / "partial", "wb") as writer:
+        # The duplicate's close leaves nothing to flush.
+        assert writer.evaluate_expression(
+            "file.write(b'head') and os.close(os.dup(file.fileno()))") == "None"
+        assert (reader / "partial").read_bytes() == b"head"
+        with cluster.keep_nodes_paused(3):
+            cluster.stop_node(4)
+    check_no_new_name(peer / "partial")
 
 
 def test_stop_marks_new_file_whose_writer_a_crash_has_failed(cluster):

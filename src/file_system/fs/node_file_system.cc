@@ -1,5 +1,6 @@
 #include "fs/node_file_system.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -64,7 +65,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   bool HasUnflushedFiles() const override {
-    return std::ranges::any_of(runner_.GetOpenFiles().ListFiles(), &OpenFile::NeedsFlush);
+    return disconnection_count_ > 0 ||
+           std::ranges::any_of(runner_.GetOpenFiles().ListFiles(), &OpenFile::NeedsFlush);
   }
 
   std::optional<std::string> AdvanceHandover() override {
@@ -560,19 +562,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return;
     co_await UnlockProgram(id, *handle->file);
-    if (!handle->is_writable && kind == CloseKind::kDisconnected && !handle->has_refused_write) {
-      // A writer from before the node's crash.
-      co_await StoreLoss(handle->file->inode, [&] { return handle->failure_version; });
+    if (kind == CloseKind::kDisconnected) {
+      co_await StoreDisconnection(*handle);
+      kind = CloseKind::kInterrupted;
     }
     if (!handle->is_writable) co_return RemoveHandle(id, kind);
     std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
       // Writes through a shared mapping arrive after the last flush. A failure fails the handle.
       if (handle->file->NeedsFlush())
         std::ignore = co_await session.write_back.Flush(*handle->file);
-      if (kind == CloseKind::kDisconnected) {
-        std::ignore = co_await session.lost_writes.RecordDisconnection(*handle->file);
-        kind = CloseKind::kInterrupted;
-      }
       RemoveHandle(id, handle->CheckUsable() ? kind : CloseKind::kInterrupted);
       co_return {};
     });
@@ -730,6 +728,28 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
+  // A stop or unmount waits for this, through HasUnflushedFiles.
+  Task<> StoreDisconnection(Handle& handle) {
+    constexpr Duration kPollInterval = 10ms;
+    constexpr int kMaxPollCount = 100;  // On overfull disks, the entry waits for space.
+    OpenFile& file = *handle.file;
+    ++disconnection_count_;
+    const absl::Cleanup end_disconnection = [this] { --disconnection_count_; };
+    if (handle.is_writable) {
+      std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
+        if (file.NeedsFlush()) std::ignore = co_await session.write_back.Flush(file);
+        co_return co_await session.lost_writes.RecordDisconnection(file);
+      });
+    } else if (!handle.has_refused_write) {  // A writer from before the node's crash.
+      co_await StoreLoss(file.inode, [&] { return handle.failure_version; });
+    }
+    const InterruptionBacklog& backlog = runner_.GetOpenFiles().GetInterruptionBacklog();
+    for (int count = 0; count < kMaxPollCount && backlog.unrecorded_paths.contains(file.inode);
+         ++count) {
+      co_await Sleep(kPollInterval);
+    }
+  }
+
   Task<> UnlockProgram(HandleId id, OpenFile& file) {
     if (file.program_handles.erase(id) > 0) co_await ReleaseFileLocks(id, std::nullopt);
   }
@@ -751,6 +771,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     if (file.handle_count == 0 && session != nullptr) session->open_pins.erase(file.inode);
   }
 
+  int disconnection_count_ = 0;  // The running calls of StoreDisconnection.
   SessionRunner runner_;
 };
 

@@ -30,7 +30,7 @@ class CopyGuard {
   struct Source {
     fs::HandleId handle = 0;
     fs::InodeNumber inode = 0;
-    uint64_t read_call_count = 0;  // Its thread's, at the open.
+    uint64_t read_call_count = 0;  // Its process's, at the open.
     bool has_refused_target = false;
   };
   struct Target {

@@ -279,11 +279,9 @@ std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
                                                         : SystemCall::kUnknown;
 }
 
-// The file "io" outside "task" has the sum of all threads.
 std::optional<uint64_t> CountReadCalls(ThreadId thread_id) {
   constexpr std::string_view kPrefix = "\nsyscr: ";
-  const std::string text =
-      ReadThreadFile(thread_id, fmt::format("task/{}/io", std::to_underlying(thread_id)));
+  const std::string text = ReadThreadFile(thread_id, "io");
   const size_t position = text.find(kPrefix);
   if (position == std::string::npos) return std::nullopt;
   return std::strtoull(&text[position + kPrefix.size()], nullptr, /*base=*/10);
