@@ -368,10 +368,9 @@ the [manual](../README.md#manual) describes the present.
 - [A fence kept a holder's writes in a file that another process had written](2525-a-buffer-has-one-writer-beside-a-lock.md)
 - [A fenced node's buffered writes changed a running program](2526-buffered-writes-changed-a-running-program.md)
 - [The watchdog recorded nested mounts only every 5 s](2527-each-nested-mount-is-recorded.md)
-- [A late write revived a deleted block on the target of a resync](2550-resync-revived-a-deleted-block.md)
-- [A lock's release dropped buffered data after 10 minutes of full disks](2553-lock-release-dropped-data-on-full-disks.md)
 - [An `execve` deadlocked with a peer's writer](2604-execve-deadlocked-with-a-writer.md)
 - [A peer opened a running program for writing just after its node had rejoined](2606-program-locks-return-after-a-rejoin.md)
+- [A closed lock or program was still busy on a peer during a restart](2605-closed-file-was-busy-during-a-restart.md)
 
 ### Controllers, membership and restores
 
@@ -520,6 +519,7 @@ the [manual](../README.md#manual) describes the present.
 - [A deletion beside a full substitute missed its time limit again](2056-deletion-beside-a-full-substitute.md)
 - [Copies filled a substitute, which paced deletions](2380-copies-filled-a-substitute.md)
 - [A changing map delayed each `ENOSPC` by 60 s](2388-map-changes-delayed-enospc.md)
+- [A lock's release dropped buffered data after 10 minutes of full disks](2553-lock-release-dropped-data-on-full-disks.md)
 
 ### Disks, replication and repair
 
@@ -602,6 +602,7 @@ the [manual](../README.md#manual) describes the present.
 - [The list of an interrupted `accept-loss` did not survive a reboot](2387-list-of-an-interrupted-accept-loss.md)
 - [A node that stores under 8 MiB/s kept exceeding 5 s](2554-write-buffers-of-a-very-slow-node.md)
 - [A merge alternated between two disks that could not hold its group](2557-merge-that-no-chosen-disk-could-hold.md)
+- [A late write revived a deleted block on the target of a resync](2550-resync-revived-a-deleted-block.md)
 
 ### Mounts and commands
 
@@ -933,4 +934,3 @@ the [manual](../README.md#manual) describes the present.
 - [A lent priority that never ended](1881-lent-priority-that-never-ended.md)
 - [The deletion of a snapshot never ended](2140-snapshot-deletion-waited-for-idle-master.md)
 - [A parent in the cooperative cache refused its children](2603-parents-refused-their-children.md)
-- [A closed lock or program was still busy on a peer during a restart](2605-closed-file-was-busy-during-a-restart.md)
