@@ -22,9 +22,12 @@ The `> log` of each job that runs across a stop is marked too, and no directory 
 Neither does any file if the watchdog is killed too, or beyond the 256 files of a report.
 
 **What the first version missed.** It took a peer's empty file for that peer's rewrite, skipped a writer that an earlier crash had failed (`test_stop_marks_new_file_whose_writer_a_crash_has_failed`), and marked a lock file that a read-only `open` had created.
-An independent, model-run test then found two more:
+An independent, model-run test then found more:
 
 | Bug | Fix | Test |
 | --- | --- | --- |
 | Nothing waited for the marks, so a stop beside a paused peer (2 of 8) and `local down` (4 of 5) left none. | A pending mark counts as unflushed data. A stop that cannot store it now reports unsaved writes. | `test_stop_waits_for_marks_that_need_lock_of_paused_peer` |
+| With that fix, 2 of 4 stops still left 500 files unmarked, because each close first waited for a flush that did not count. | Such a close omits that flush: 0 of 12. A close that first releases a file lock can still be overtaken. | None. Two attempts at a test passed without the fix too. |
 | After a crash, the watchdog reported a file that a peer had rewritten and published. | A peer's request for X removes the file from the watchdog's table, even if it is only a `chmod`. A rewrite while this node has no lock on the file, as after a restart, is still marked. | The file `stale` of the first test |
+
+A peer's `rename` can also overtake the report of a write that fails while the node is down (`test_peer_cannot_rename_before_report_of_failed_write`). The watchdog would have to hold that write until a controller confirms the report. That was not attempted.

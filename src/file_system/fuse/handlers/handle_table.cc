@@ -200,7 +200,8 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
   if (context_.file_system.HasFileLocks(inode)) {
     co_await context_.file_system.ReleaseFileLocks(handle, std::nullopt);
   }
-  if (is_dirty) {
+  // Close flushes such a file itself, and only from then on does a stop wait for its mark.
+  if (is_dirty && kind != fs::CloseKind::kDisconnected) {
     const Result<> result = co_await context_.file_system.Flush(handle);
     if (!result) ReportWriteFailure("close", inode, result.error());
   }
