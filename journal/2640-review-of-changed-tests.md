@@ -1,6 +1,6 @@
 # Review of the tests that changed after aeee1c8e
 
-An independent, model-run review read every changed line of an existing test up to 71bd29d9, including tests that were added in that range.
+An independent, model-run review read every changed line of an existing test up to 7479d7fb, including tests that were added in that range.
 "After a failure" marks a fault test whose timing or accepted results changed because it had failed. No seed was replaced, and no time limit was raised.
 
 ## Promises
@@ -13,7 +13,7 @@ One promise outside that page is withdrawn: a cluster of 0.2.1 can no longer be 
 | Test | Commit | Change | Verdict |
 | --- | --- | --- | --- |
 | Differential test, scenarios with programs (new) | 11b775d4, after a failure | Waits until a rejoined node has restored its program locks. | It avoids a bug of the product: a peer can overwrite the program just after the rejoin. The known issues state that, and no test shows it. |
-| `test_job_that_outlives_its_mount_*[crash]` (new) | e103e0b6, probably after a failure | Waits for the watchdog's report before the next start. | It avoids a bug of the product: with a late report, `rename` publishes the partial file. The known issues state that. |
+| `test_job_that_outlives_its_mount_*[crash]` (new) | e103e0b6, probably after a failure | Waits for the watchdog's report before the next start. | It avoids a bug of the product: with a late report, `rename` publishes the partial file. The known issues state that, and `test_peer_cannot_rename_before_report_*` shows a late report. |
 | `test_power_loss_under_mapping_of_new_file_*` (new) | e103e0b6, probably after a failure | Without `msync`, accepts a `rename` of the complete file as well as `EIO`. | Justified, because any `sync` on the machine saves the stores. A partial file still fails it. |
 | The differential test's oracle (new) | 6fe2388e, probably after a failure | A child's `close`, whose result nobody checks, confirms no write. | Justified. A write may vanish only if the next checked flush fails. |
 | `ExhaustedDisksTest.PeerCanRemove*` | ce83dd60 | The removal had to end by itself, and is now an expected failure. | It follows the fix that [keeps the data](2553-lock-release-dropped-data-on-full-disks.md), and is a cost in availability. |
@@ -45,3 +45,4 @@ One promise outside that page is withdrawn: a cluster of 0.2.1 can no longer be 
 | `test_copy_is_refused_if_loss_*` | Has no retry loop. |
 | Three tests of lost writes, and `runbook_backup_before_crash_*` | Must now pass. The last runs only with `--full`. |
 | `QuotaTest.FileWithTooManyLinks*`, `RemovedDiskTest.ServesNoMetadata*` | Each has an added expected failure. |
+| `test_open_of_partial_file_refuses_only_a_copy`, `test_job_that_outlives_its_mount_*` (both new) | Each has one more file that must not be refused. |
