@@ -113,6 +113,23 @@ def test_copy_fails_before_it_changes_its_target(cluster):
     assert shutil.copyfile(mount / "partial", mount / "frame").read_bytes() == b"head"
 
 
+def test_read_of_other_thread_permits_no_copy_after_failed_rename(cluster):
+    peer = cluster.mounts[0]
+    create_partial_file(cluster, "partial")
+    (peer / "frame").write_bytes(b"good")
+
+    def move_file():
+        """The calls of shutil.move, while another thread reads a child's output."""
+        assert get_errno(os.rename, peer / "partial", peer / "frame") == errno.EIO
+        with (peer / "partial").open("rb"), open("/dev/zero", "rb", 0) as other_file:
+            assert pool.submit(other_file.read, 1).result() == b"\0"
+            return get_errno((peer / "frame").write_bytes, b"head")
+
+    with ThreadPoolExecutor(2) as pool:
+        assert pool.submit(move_file).result() == errno.EIO
+    assert (peer / "frame").read_bytes() == b"good"
+
+
 def test_open_of_partial_file_refuses_only_a_copy(cluster):
     peer = cluster.mounts[0]
     create_partial_file(cluster, "partial")

@@ -126,8 +126,9 @@ class ProcessInspector {
   virtual Task<WriteCall> ReadWriteCall(ThreadId thread_id) = 0;
   virtual Task<WriteSize> ReadWriteSize(ThreadId thread_id) = 0;
   virtual Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) = 0;
-  // Counts the calls of read(2) and its variants by the thread's process, on any descriptor.
-  virtual Task<std::optional<uint64_t>> CountReadCalls(ThreadId thread_id) = 0;
+  // Counts the calls of read(2) and its variants, on any descriptor.
+  virtual Task<std::optional<uint64_t>> CountReadCalls(ThreadId thread_id,
+                                                       bool includes_other_threads) = 0;
   virtual Task<ExitFailure> ReadExitFailure(uint32_t pid) = 0;
   virtual Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> thread_ids) = 0;
 };

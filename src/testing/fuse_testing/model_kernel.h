@@ -214,7 +214,8 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
     co_return fs::Privileges();
   }
   Task<> ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) override;
-  Task<std::optional<uint64_t>> CountReadCalls(ThreadId /*thread_id*/) override {
+  Task<std::optional<uint64_t>> CountReadCalls(ThreadId /*thread_id*/,
+                                               bool /*includes_other_threads*/) override {
     co_return std::nullopt;
   }
   Task<ExitFailure> ReadExitFailure(uint32_t /*pid*/) override { co_return ExitFailure::kNone; }

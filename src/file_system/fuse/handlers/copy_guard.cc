@@ -7,6 +7,8 @@ namespace {
 
 // An NFS client's copy after a failed rename has begun by then.
 constexpr Duration kTargetTimeout = 4s;
+// The copy of a directory reaches its files by then.
+constexpr Duration kFailureLifetime = 1h;
 
 // An append replaces no contents, and a program can open its own log at any time.
 bool OpensForOverwrite(const Request& request) {
@@ -28,14 +30,24 @@ fs::HandleId FindUsedHandle(const Request& request) {
 Task<> CopyGuard::AddSource(const Request& request, fs::HandleId handle) {
   if (IsOfGateway(request)) co_return;
   const ThreadId thread_id = request.call->thread_id;
-  const std::optional<uint64_t> count = co_await context_.processes.CountReadCalls(thread_id);
-  if (count && !request.status.is_abandoned) sources_[thread_id] = {handle, request.inode, *count};
+  const auto failure = failure_deadlines_.find(thread_id);
+  const bool includes_other_threads =
+      failure == failure_deadlines_.end() || failure->second <= context_.loop.GetTime();
+  const std::optional<uint64_t> count =
+      co_await context_.processes.CountReadCalls(thread_id, includes_other_threads);
+  if (count && !request.status.is_abandoned) {
+    sources_[thread_id] = {handle, request.inode, *count, includes_other_threads};
+  }
 }
 
 Task<> CopyGuard::RecordFailure(const Request& request) {
   const uint32_t opcode = request.header.opcode;
   const bool adds_name = opcode == FUSE_RENAME || opcode == FUSE_RENAME2 || opcode == FUSE_LINK;
-  if (!adds_name || request.changed_keys.empty() || !IsOfGateway(request)) co_return;
+  if (!adds_name) co_return;
+  const TimePoint now = context_.loop.GetTime();
+  std::erase_if(failure_deadlines_, [now](const auto& entry) { return entry.second <= now; });
+  failure_deadlines_[request.call->thread_id] = now + kFailureLifetime;
+  if (request.changed_keys.empty() || !IsOfGateway(request)) co_return;
   const EntryKey& key = request.changed_keys.back();
   const fs::InodeNumber directory = context_.policy.nodes.ResolveNode(key.parent);
   const Result<fs::Entry> entry = co_await context_.file_system.Lookup(directory, key.name);
@@ -59,7 +71,8 @@ Task<Result<>> CopyGuard::CheckRequest(const Request& request) {
                                   ? source.has_refused_target
                                   : OpensForOverwrite(request) && request.inode != source.inode;
   if (!changes_target) co_return {};
-  if (co_await context_.processes.CountReadCalls(thread_id) != source.read_call_count) {
+  if (co_await context_.processes.CountReadCalls(thread_id, source.includes_other_threads) !=
+      source.read_call_count) {
     RemoveSource(source.handle);
     co_return {};
   }

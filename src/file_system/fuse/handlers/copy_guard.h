@@ -30,7 +30,9 @@ class CopyGuard {
   struct Source {
     fs::HandleId handle = 0;
     fs::InodeNumber inode = 0;
-    uint64_t read_call_count = 0;  // Its process's, at the open.
+    uint64_t read_call_count = 0;  // At the open.
+    // A pool can read in another thread. But a thread whose rename has failed makes its own copy.
+    bool includes_other_threads = true;
     bool has_refused_target = false;
   };
   struct Target {
@@ -46,7 +48,8 @@ class CopyGuard {
 
   HandlerContext& context_;
   std::map<ThreadId, Source> sources_;
-  std::deque<Target> targets_;  // In the order of their deadlines.
+  std::map<ThreadId, TimePoint> failure_deadlines_;  // Of the threads with a failed rename or link.
+  std::deque<Target> targets_;                       // In the order of their deadlines.
 };
 
 }  // namespace wutong::fuse

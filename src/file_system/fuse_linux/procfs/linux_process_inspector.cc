@@ -203,9 +203,11 @@ Task<std::optional<fs::Privileges>> LinuxProcessInspector::ReadPrivileges(Thread
                               std::bind_front(fuse::ReadPrivileges, thread_id));
 }
 
-Task<std::optional<uint64_t>> LinuxProcessInspector::CountReadCalls(ThreadId thread_id) {
-  return workers_.RunFunction(kProcesses, std::optional<uint64_t>(),
-                              std::bind_front(fuse::CountReadCalls, thread_id));
+Task<std::optional<uint64_t>> LinuxProcessInspector::CountReadCalls(ThreadId thread_id,
+                                                                    bool includes_other_threads) {
+  return workers_.RunFunction(
+      kProcesses, std::optional<uint64_t>(),
+      std::bind_front(fuse::CountReadCalls, thread_id, includes_other_threads));
 }
 
 Task<std::vector<ThreadId>> LinuxProcessInspector::SelectKilledThreads(

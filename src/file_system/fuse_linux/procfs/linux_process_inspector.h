@@ -47,7 +47,8 @@ class LinuxProcessInspector final : public ProcessInspector {
   Task<WriteCall> ReadWriteCall(ThreadId thread_id) override;
   Task<WriteSize> ReadWriteSize(ThreadId thread_id) override;
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) override;
-  Task<std::optional<uint64_t>> CountReadCalls(ThreadId thread_id) override;
+  Task<std::optional<uint64_t>> CountReadCalls(ThreadId thread_id,
+                                               bool includes_other_threads) override;
   Task<ExitFailure> ReadExitFailure(uint32_t pid) override;
   Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> thread_ids) override;
 

@@ -279,9 +279,11 @@ std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
                                                         : SystemCall::kUnknown;
 }
 
-std::optional<uint64_t> CountReadCalls(ThreadId thread_id) {
+std::optional<uint64_t> CountReadCalls(ThreadId thread_id, bool includes_other_threads) {
   constexpr std::string_view kPrefix = "\nsyscr: ";
-  const std::string text = ReadThreadFile(thread_id, "io");
+  const std::string text = ReadThreadFile(
+      thread_id,
+      includes_other_threads ? "io" : fmt::format("task/{}/io", std::to_underlying(thread_id)));
   const size_t position = text.find(kPrefix);
   if (position == std::string::npos) return std::nullopt;
   return std::strtoull(&text[position + kPrefix.size()], nullptr, /*base=*/10);

@@ -45,6 +45,6 @@ std::optional<SystemCall> ReadSystemCall(ThreadId thread_id);
 // Returns nullopt if the thread is not visible.
 std::optional<fs::Privileges> ReadPrivileges(ThreadId thread_id);
 // Returns nullopt if the node may not inspect the thread, or without CONFIG_TASK_IO_ACCOUNTING.
-std::optional<uint64_t> CountReadCalls(ThreadId thread_id);
+std::optional<uint64_t> CountReadCalls(ThreadId thread_id, bool includes_other_threads);
 
 }  // namespace wutong::fuse
