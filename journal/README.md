@@ -303,6 +303,7 @@ the [manual](../README.md#manual) describes the present.
 - [A differential test of restarts, crashes and fences](2600-differential-restart-test.md)
 - [The test of a late caller failed on two cores](2601-late-caller-test-depended-on-timing.md)
 - [A test for the main thread that cannot finish its exit](2602-test-of-the-blocked-exit.md)
+- [Review of the tests that changed after aeee1c8e](2640-review-of-changed-tests.md)
 
 ## Single bugs
 
@@ -934,3 +935,5 @@ the [manual](../README.md#manual) describes the present.
 - [A lent priority that never ended](1881-lent-priority-that-never-ended.md)
 - [The deletion of a snapshot never ended](2140-snapshot-deletion-waited-for-idle-master.md)
 - [A parent in the cooperative cache refused its children](2603-parents-refused-their-children.md)
+- [Another thread's read let `shutil.move` publish a partial file](2070-another-threads-read-permitted-a-copy.md)
+- [A snapshot's deletion waited forever for a finished checkpoint](2071-a-checkpoint-missed-its-end.md)

@@ -300,6 +300,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
         for (RetainedRecord& record : records_) {
           if (IsStalled(record)) record.encoded = {};
         }
+        progress_.NotifyAll();  // The move has completed the trim of a cancelled checkpoint.
       }
 
       TaskScope writers(loop_);

@@ -121,6 +121,10 @@ TEST_F(FaultCampaignTest, ClusterContinuesAfterTwoRollbacksOfConsensusStoreWithi
   RunSeedWithExpectedFailure(200'102'091, "calls do not complete after the faults");
 }
 
+TEST_F(FaultCampaignTest, AppendThatFailsAtFenceIsNotStored) {
+  RunSeedWithExpectedFailure(7'101'907, "is not linearizable");
+}
+
 TEST_F(FaultCampaignTest, DamageBesideRemovalAndRestartsCostsNoLastCopy) {
   const SeedResult result = RunSeed(200'205'735);
   EXPECT_TRUE(result.violations.empty()) << DescribeFailure(200'205'735, result);
