@@ -304,6 +304,7 @@ the [manual](../README.md#manual) describes the present.
 - [The test of a late caller failed on two cores](2601-late-caller-test-depended-on-timing.md)
 - [A test for the main thread that cannot finish its exit](2602-test-of-the-blocked-exit.md)
 - [Review of the tests that changed after aeee1c8e](2640-review-of-changed-tests.md)
+- [The checks of the last fixes](2072-proof-of-the-release.md)
 
 ## Single bugs
 
