@@ -7,6 +7,7 @@ Unless a row says otherwise, they used 7479d7fb. Two small fixes followed it, [2
 | --- | --- |
 | pjdfstest; fsx | 8,798 tests pass; twice 100,000 operations pass. |
 | 20,000 fresh seeds of all ranges | Three fail. 7200490 is fixed by 2071. In 7101907, an append gives `EIO` at a fence and is stored. In 7200689, an inode is freed only after over 2 minutes. |
+| 20,000 further seeds, after 2071 | Four fail. In 806146, the flush of an unlinked file on full disks never ends; 7200689 may be the same. In 630500024, a disk stalls between the grants of two stops and the second stop. The other two fit known issues: a lost index page beside a removed disk (230500324), and two histories after a rollback of etcd (430500173). |
 | 48 acceptance checks | All pass in one whole run. One first missed its limit under load, and one fails now and then (below). |
 | 325 reproductions | 305 pass. Ten show known issues, one fails now and then (below), six have obsolete set-ups, and three did not run. |
 | A record of 3.0 million calls under 153 scenarios of faults, on 3 to 42 nodes | No confirmed data is lost. No answer is wrong, apart from the known issues that the checker exempts. Two of its eight runs began on f7fd43ed, and were repeated. |

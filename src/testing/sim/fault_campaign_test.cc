@@ -125,6 +125,14 @@ TEST_F(FaultCampaignTest, AppendThatFailsAtFenceIsNotStored) {
   RunSeedWithExpectedFailure(7'101'907, "is not linearizable");
 }
 
+TEST_F(FaultCampaignTest, FlushOfUnlinkedFileThatFillsDisksEnds) {
+  RunSeedWithExpectedFailure(806'146, "inodes are not freed");
+}
+
+TEST_F(FaultCampaignTest, GrantedStopsBesideStalledDiskKeepGroupsAvailable) {
+  RunSeedWithExpectedFailure(630'500'024, "have made a group unavailable");
+}
+
 TEST_F(FaultCampaignTest, DamageBesideRemovalAndRestartsCostsNoLastCopy) {
   const SeedResult result = RunSeed(200'205'735);
   EXPECT_TRUE(result.violations.empty()) << DescribeFailure(200'205'735, result);
