@@ -27,6 +27,16 @@ Unless a row says otherwise, they used 7479d7fb. Two small fixes followed it, [2
 | A controller is killed just as another rejoins, and the cluster stalls. | 5 of 56; 1 of 53 at aeee1c8e; 0 of 58 with 0.3.0, at differing loads | Open. The join probably outdates the member's record of its orderly stop before that member has started. A variant that aimed at this did not fail. |
 | A snapshot's deletion advances a quiet directory's times. | 1 of 14; 1 of 13 at aeee1c8e | Open. It may be the estimate that [2068](2068-snapshot-deletion-replaced-modification-times.md) has left. |
 
+## Speed on one machine
+
+The code after 2071 alternated with 0.3.0 on a machine that ran nothing else. The figures are its median rate relative to 0.3.0.
+Both series were noisy, so they neither show nor exclude a cost of the last fixes.
+
+| Case | Three runs each | Five further runs each |
+| --- | --- | --- |
+| Busy `end-to-end` | 0.81 | 0.99 |
+| `single-task` | 0.90 | 1.01 |
+
 ## Obsolete reproductions
 
 | Set-up that no longer works | Replacement |

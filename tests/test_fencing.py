@@ -56,7 +56,9 @@ def isolate_and_resume_node(cluster, barrier, expected_kinds):
     try:
         barrier.wait()
         barrier.wait()  # The pause has ended, and the node's connections have timed out.
-        # Without the active controller, the node cannot learn of its fence.
+        # Without the active controller, the node cannot learn of its fence. A relay would open a
+        # new connection to that controller.
+        cluster.drop_new_connections(controller)
         cluster.heal_network(set(range(NODE_COUNT)) - {controller})
         assert list_rejected_kinds(cluster) == set()
         cluster.resume_node(PAUSED_NODE)
