@@ -109,6 +109,17 @@ TEST_F(BenchTest, SingleMountCasesReportEveryFigureAndRemoveTheirFiles) {
   EXPECT_TRUE(std::filesystem::is_empty(directory_));
 }
 
+TEST_F(BenchTest, ThreadThatStartsAfterDeadlineRunsOneOperation) {
+  for (const std::string& command :
+       {std::string("publish"), std::string("handoff"),
+        fmt::format("night --asset-loads 0 --state-directory {}/state", directory_)}) {
+    const CommandResult result =
+        RunCommand(fmt::format("{} --mounts {} --seconds 0", command, directory_));
+    EXPECT_EQ(result.exit_code, 0) << command;
+    EXPECT_GT(result.lines.at(0).at("count"), 0) << command;
+  }
+}
+
 TEST_F(BenchTest, ReportsWrongAnswersIfMountsDoNotShareATree) {
   std::filesystem::create_directories(directory_ + "/other/bench-1");
   for (const char* name : {"hot-directory", "handoff", "stream", "large-files"}) {

@@ -31,7 +31,7 @@ Result<Report> RunHandoff(const WorkloadOptions& options, FileVerifier& verifier
   TRY(MakeRunDirectory(options));
   const auto hand_off_files = [&](size_t mount_index, Histogram& latency) {
     const Clock::time_point start = Clock::now();
-    for (uint64_t round = 0; GetSecondsSince(start) < options.seconds; ++round) {
+    for (uint64_t round = 0; round == 0 || GetSecondsSince(start) < options.seconds; ++round) {
       const std::string name = fmt::format("/cache.{}.{}", mount_index, round);
       const std::string writer_path = options.GetRoot(mount_index) + name;
       const std::string reader_path = options.GetRoot(mount_index + 1) + name;

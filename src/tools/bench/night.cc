@@ -121,7 +121,6 @@ class NightWorkload {
   Result<Clock::time_point> StartOrResume(FileVerifier& verifier) {
     const std::string path = fmt::format("{}/{}.start", options_.state_directory, options_.seed);
     if (std::optional<HostRecord> record = ReadRecord(path)) {
-      is_resumed_ = true;
       return Clock::now() + (std::chrono::microseconds(record->ReadValue()) - GetUnixTime());
     }
     TRY(MakeDirectory(options_.state_directory));
@@ -154,9 +153,9 @@ class NightWorkload {
   void PublishFrames(Worker& worker, size_t worker_index, Histogram& latency) {
     const double interval = options_.rate > 0 ? worker_count_ / options_.rate : 0;
     Clock::time_point next_time = AddSeconds(Clock::now(), interval * worker_index / worker_count_);
-    // A killed process may have left a part of the next frame, which must be completed.
-    for (bool is_resuming = is_resumed_;
-         std::exchange(is_resuming, false) || GetSecondsSince(start_time_) < options_.seconds;
+    // At least one frame: a killed process may have left a part of it, which must be completed.
+    for (bool is_first = true;
+         std::exchange(is_first, false) || GetSecondsSince(start_time_) < options_.seconds;
          next_time = AddSeconds(next_time, interval)) {
       if ((worker.frame_count + worker_index) % kBatchSize == 0) {
         AnnounceProgress(worker, worker_index, false);
@@ -257,7 +256,6 @@ class NightWorkload {
   const size_t worker_count_;
   const FrameSequences frames_;
   Clock::time_point start_time_;
-  bool is_resumed_ = false;
   std::mutex results_mutex_;
   PublishResults results_;
 };

@@ -109,7 +109,8 @@ class PublishWorkload {
       setfsgid(options_.uid);
       setfsuid(options_.uid);
     }
-    while (GetSecondsSince(start_time_) < options_.seconds &&
+    // A thread that is first scheduled after the deadline still publishes one file.
+    while ((worker.attempt_count == 0 || GetSecondsSince(start_time_) < options_.seconds) &&
            byte_count_ / kMiB < options_.max_mib) {
       const uint64_t file_index = worker.attempt_count;
       const uint64_t frame_number = frames_.GetFrameNumber(worker_index, file_index);
