@@ -185,12 +185,15 @@ def test_create_that_races_with_peer_checks_permissions(cluster):
     user = multiprocessing.Process(target=open_as_nobody, args=(directories[1] / path.name, stop))
     user.start()
     try:
-        for _ in range(1500):
+        # Failed attempts do not count: thousands fit into one preemption of the other process.
+        creation_count = 0
+        while creation_count < 1500 and user.is_alive():
             with contextlib.suppress(FileExistsError):
                 with open(os.open(path, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600), "wb") as file:
                     file.write(b"private")
                 assert path.read_bytes() == b"private"
                 path.unlink()
+                creation_count += 1
     finally:
         stop.set()
         user.join()
