@@ -47,7 +47,7 @@ OwnedDescriptor OpenNamespace(const Path& path) {
   return OwnedDescriptor(open(link.c_str(), O_RDONLY | O_CLOEXEC));
 }
 
-// NS_MNT_GET_NEXT and NS_MNT_GET_PREV of Linux 6.12. Both fail at the end of the kernel's list.
+// NS_MNT_GET_NEXT and NS_MNT_GET_PREV of Linux 6.12. Both give ENOENT at the list's end.
 using NamespaceInfo = std::array<uint64_t, 2>;
 constexpr std::array kNeighbourRequests = {_IOR(NSIO, 11, NamespaceInfo),
                                            _IOR(NSIO, 12, NamespaceInfo)};
@@ -127,22 +127,30 @@ void VisitMountNamespaces(
     }
   };
   for (const auto& [path, stack] : ReadMountStacks()) add_namespace(path, stack.back().root);
-  std::error_code error;
-  for (const ThreadId process_id : ListProcesses()) {
+  const std::vector<ThreadId> process_ids = ListProcesses();
+  for (const ThreadId process_id : process_ids) {
     const Path namespace_link = GetThreadPath(process_id, "ns/mnt");
     add_namespace(namespace_link, ReadLink(namespace_link));
+  }
+  bool is_kernel_list_complete = true;
+  for (const auto request : kNeighbourRequests) {
+    OwnedDescriptor current = OpenNamespace(own_namespace->GetPath());
+    NamespaceInfo info{};
+    for (int next = 0; (next = ioctl(current.Get(), request, info.data())) >= 0;) {
+      current = OwnedDescriptor(next);
+      const Path link = GetOwnDescriptorPath(next);
+      add_namespace(link, ReadLink(link));
+    }
+    is_kernel_list_complete &= errno == ENOENT;
+  }
+  // The descriptors would take most of the time of a scan, for which a stop waits at most 2 s.
+  if (is_kernel_list_complete) return;
+  std::error_code error;
+  for (const ThreadId process_id : process_ids) {
     int count = 0;
     for (DirectoryIterator link(GetThreadPath(process_id, "fd"), error);
          link != DirectoryIterator() && ++count <= kMaxDescriptorCount; link.increment(error)) {
       add_namespace(link->path(), ReadLink(link->path()));
-    }
-  }
-  for (const auto request : kNeighbourRequests) {
-    OwnedDescriptor current = OpenNamespace(own_namespace->GetPath());
-    NamespaceInfo info{};
-    while ((current = OwnedDescriptor(ioctl(current.Get(), request, info.data())))) {
-      const Path link = GetOwnDescriptorPath(current.Get());
-      add_namespace(link, ReadLink(link));
     }
   }
 }
