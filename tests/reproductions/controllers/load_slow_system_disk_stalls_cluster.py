@@ -31,7 +31,7 @@ def check_availability(cluster):
     if cluster.find_active_controller(0) == SLOW_NODE:
         cluster.stop_node(SLOW_NODE)
         cluster.start_node(SLOW_NODE)
-        cluster.wait_until_healthy()
+        cluster.wait_for_recovery(60)
     publisher = Publisher(cluster, 0)
     if not IS_CONTROL_RUN:
         cluster.system_disk.send_command("delay", 0, 0, 600_000)
