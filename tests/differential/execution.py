@@ -1,10 +1,7 @@
 """Runs many executions together, so that one fault falls between different steps of each."""
 
-import contextlib
-import fcntl
 import itertools
 import shutil
-import struct
 import subprocess
 import tempfile
 from pathlib import Path
@@ -133,14 +130,6 @@ def fence_node(cluster, index, run_peer_steps):
         run_peer_steps()
 
 
-def wait_for_restored_locks(directory):
-    """A node that rejoins registers its open files in the background. A query follows that."""
-    for path in directory.iterdir():
-        # The open of a new file whose writer has failed can give EIO, and that file has no lock.
-        with contextlib.suppress(OSError), open(path, "rb") as file:
-            fcntl.fcntl(file, fcntl.F_GETLK, struct.pack("hhqqi", fcntl.F_WRLCK, 0, 0, 0, 0))
-
-
 FAULTS = {"restart": restart_node, "crash": crash_node, "fence": fence_node}
 
 
@@ -159,7 +148,5 @@ def inject_faults(cluster, node_index, executions, faults):
         run_steps_before_fault(executions, number)
         FAULTS[fault](cluster, node_index,
                       lambda: run_steps_together(executions, find_outage_end))
+        cluster.mounts[node_index].stat()  # Waits until the node has retaken its locks.
         cluster.wait_for_recovery()
-        for execution in executions:
-            if fault != "restart" and execution.scenario.needs_lease:
-                wait_for_restored_locks(execution.directory)

@@ -139,6 +139,7 @@ Task<> SessionRunner::ReclaimSavedFiles(Incarnation incarnation) {
 Task<> SessionRunner::StartSession() {
   cluster::Membership& membership = session_->membership;
   std::optional<Task<>> lock_reclaim;
+  const bool has_reservation = saved_files_.has_value();
   if (const std::optional<SavedFiles> saved = std::exchange(saved_files_, std::nullopt)) {
     // From here on, a fence finds these locks.
     file_locks_->RestoreLocks(saved->locks);
@@ -168,7 +169,7 @@ Task<> SessionRunner::StartSession() {
   if (const Result<> result = co_await EnsureRootDirectory(*session_); !result) {
     Log(LogLevel::kError, "cannot read the root directory: {}", DescribeError(result.error()));
   }
-  co_await RevalidateOpenFiles(*session_);
+  co_await RevalidateOpenFiles(*session_, has_reservation);
   membership.GetScope().Spawn(session_->write_back.Run());
   membership.GetScope().Spawn(session_->write_marks.Run());
   is_ready_ = true;

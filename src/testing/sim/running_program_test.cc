@@ -1,4 +1,4 @@
-// A peer starts a file that another node has open for writing.
+// One node starts or runs a file that another node writes.
 #include <fcntl.h>
 #include <gtest/gtest-spi.h>
 #include <unistd.h>
@@ -34,6 +34,25 @@ TEST(RunningProgramTest, ProgramDoesNotStartWhileRegistrationOfWriterIsDelayed) 
   ASSERT_EQ(StartProgramBesideLockQueries(1), ETXTBSY);
   const int posix_errno = StartProgramBesideLockQueries(40);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(posix_errno, ETXTBSY), "posix_errno");
+}
+
+TEST(RunningProgramTest, NodeAnswersAfterFenceOnlyWhenItsProgramIsBusyAgain) {
+  constexpr size_t kRunner = 3;
+  FaultTestFarm farm({.node_count = 4, .diskless_node_count = 1});
+  fs::FileSystem& peer = farm.GetFileSystem(kPeer);
+  fs::FileSystem& runner = farm.GetFileSystem(kRunner);
+  const fs::InodeNumber inode =
+      farm.RunTask(kPeer, peer.MakeInode(fs::kRootInode, "tool", {S_IFREG | 0755}))
+          .value()
+          .attributes.inode;
+  ASSERT_TRUE(farm.RunTask(kRunner, runner.Open(inode, {.access = X_OK})));
+  const Incarnation incarnation = farm.GetMembership(kRunner).GetIncarnation();
+  farm.SetIsolated(kRunner, true);
+  farm.WaitForRecovery(incarnation, kPeer);
+  farm.GetMachine(kRunner).GetNetwork().SetExtraLatency(50ms);
+  farm.SetIsolated(kRunner, false);
+  farm.Call(kRunner, &PathClient::GetAttributes, "/");
+  EXPECT_EQ(GetErrno(farm.RunTask(kPeer, peer.SetAttributes(inode, {.size = 0}))), ETXTBSY);
 }
 
 }  // namespace

@@ -69,14 +69,15 @@ Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file,
 
 }  // namespace
 
-Task<> RevalidateOpenFiles(Session& session) {
+Task<> RevalidateOpenFiles(Session& session, bool has_reservation) {
   session.lost_writes.ResumePendingLosses();
   const auto completed = std::make_shared<Condition>();
   const std::vector<std::shared_ptr<OpenFile>> files = session.open_files.ListFiles();
+  LockRequests requests(session.membership.GetScope());
   for (size_t count = 0; const std::shared_ptr<OpenFile>& file : files) {
     if (++count % kFilesPerStep == 0) co_await YieldToOtherTasks();
-    session.membership.GetScope().Spawn(session.PinOpenFile(file->inode));
-    RestoreProgramLocks(session, *file);
+    requests.StartRequest(session.PinOpenFile(file->inode));
+    RestoreProgramLocks(session, *file, requests);
     session.write_marks.RestoreMark(*file);
     file->is_mark_for_mapping = false;
     if (file->fence_state != FenceState::kCurrent) {
@@ -86,6 +87,8 @@ Task<> RevalidateOpenFiles(Session& session) {
     }
   }
   const TimePoint deadline = session.loop.GetTime() + kLockTimeout;
+  // Until then, a peer can overwrite a running program, and free or extend an open file unnoticed.
+  if (!has_reservation) co_await requests.WaitForRequests(deadline);
   for (const std::shared_ptr<OpenFile>& file : files) {
     // Any lookup or listing could show that a pending create is absent, so that has no timeout.
     while (file->fence_state != FenceState::kCurrent &&

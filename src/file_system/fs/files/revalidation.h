@@ -6,7 +6,7 @@ namespace wutong::fs {
 
 // After a fence: retakes the locks of the open files. A file keeps its uncommitted
 // create, truncation and writes if no other node has changed it since; otherwise its handles fail
-// with EIO.
-Task<> RevalidateOpenFiles(Session& session);
+// with EIO. With `has_reservation`, that of a restart protects the files until they are locked.
+Task<> RevalidateOpenFiles(Session& session, bool has_reservation);
 
 }  // namespace wutong::fs

@@ -2,7 +2,6 @@
 
 #include "fs/caching/inode_locks.h"
 #include "fs/permissions.h"
-#include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
@@ -32,12 +31,6 @@ Task<Result<>> CheckByteIsUnlocked(Session& session, InodeNumber inode, uint64_t
     co_return MakePosixError(ETXTBSY);
   }
   co_return {};
-}
-
-Task<> LockWriter(Session& session, InodeNumber inode, HandleId handle_id,
-                  std::shared_ptr<Event> completion) {
-  co_await LockProgram(session, inode, handle_id, /*is_writable=*/true);
-  completion->Set();
 }
 
 Task<Result<bool>> MayBeProgram(Session& session, InodeNumber inode) {
@@ -84,19 +77,16 @@ Task<> RegisterWritersBeforeRelease(Session& session, const CachedInode& cached,
 }
 
 Task<> RegisterWriters(Session& session, std::vector<std::shared_ptr<OpenFile>> files) {
-  std::vector<std::shared_ptr<Event>> completions;
-  for (const std::shared_ptr<OpenFile>& file : files) {
-    if (!completions.empty()) co_await YieldIfOverdue();
+  LockRequests requests(session.membership.GetScope());
+  for (bool has_request = false; const std::shared_ptr<OpenFile>& file : files) {
+    if (has_request) co_await YieldIfOverdue();
     for (const auto& [handle_id, handle] : file->writable_handles) {
       if (!file->program_handles.insert(handle_id).second) continue;
-      session.membership.GetScope().Spawn(LockWriter(
-          session, file->inode, handle_id, completions.emplace_back(std::make_shared<Event>())));
+      requests.StartRequest(LockProgram(session, file->inode, handle_id, /*is_writable=*/true));
+      has_request = true;
     }
   }
-  const TimePoint deadline = session.loop.ComputeDeadline(kRegistrationTimeout);
-  for (const std::shared_ptr<Event>& completion : completions) {
-    co_await RunWithTimeout(completion->Wait(), deadline - session.loop.GetTime());
-  }
+  co_await requests.WaitForRequests(session.loop.ComputeDeadline(kRegistrationTimeout));
 }
 
 bool HasUnregisteredWriter(const OpenFile& file) {
@@ -112,14 +102,14 @@ void UnregisterRemovedHandle(Session* session, OpenFile& file, HandleId handle_i
       [handle_id](const file_lock::FileLock& lock) { return lock.handle == handle_id; }));
 }
 
-void RestoreProgramLocks(Session& session, OpenFile& file) {
+void RestoreProgramLocks(Session& session, OpenFile& file, LockRequests& requests) {
   if (file.writable_handle_count > 0) session.resumed_writer_inodes.insert(file.inode);
   for (const auto& [handle_id, handle] : file.writable_handles) {
     file.program_handles.insert(handle_id);
   }
   for (const HandleId handle_id : file.program_handles) {
     const bool is_writable = session.open_files.FindHandle(handle_id)->is_writable;
-    session.membership.GetScope().Spawn(LockProgram(session, file.inode, handle_id, is_writable));
+    requests.StartRequest(LockProgram(session, file.inode, handle_id, is_writable));
   }
 }
 

@@ -4,6 +4,7 @@
 // handle: it takes the lock again.
 #pragma once
 
+#include "fs/files/lock_requests.h"
 #include "fs/session.h"
 
 namespace wutong::fs {
@@ -24,7 +25,7 @@ Task<> RegisterWriters(Session& session, std::vector<std::shared_ptr<OpenFile>> 
 bool HasUnregisteredWriter(const OpenFile& file);
 // Takes the locks of `file.program_handles` and of all writable handles in a new session. That has
 // no lock on the inode, so no release would tell it that a peer can start the file.
-void RestoreProgramLocks(Session& session, OpenFile& file);
+void RestoreProgramLocks(Session& session, OpenFile& file, LockRequests& requests);
 // Call before a change through a handle. Fails with ETXTBSY while a peer runs a program that it has
 // started when this node was fenced, and so could not announce its writable handles.
 Task<Result<>> CheckResumedWriter(Session& session, InodeNumber inode);
