@@ -377,17 +377,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call) override {
-    std::optional<uint64_t> buffered_offset;
-    const Result<uint64_t> offset = co_await RunUpdateOnHandle<uint64_t>(
-        request.handle,
-        [&](Session& session, Handle& handle, PendingResult<uint64_t>& pending) {
-          Task<Result<uint64_t>> write =
-              WriteFile(session, *handle.file, request, pending, buffered_offset);
-          // The refusal of a write-back, or of a repeated call, would drop accepted data.
-          if (request.writeback_check || buffered_offset) return write;
-          return WriteUnlessProgramRuns(session, handle.file->inode, std::move(write));
-        },
-        call);
+    const Result<uint64_t> offset = co_await RunWrite(request, call);
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(request.handle);
     if (!handle) co_return offset;
     if (offset) {
@@ -693,28 +683,47 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   template <typename T, typename Operation>
   Task<Result<T>> RunOnHandle(HandleId id, Operation operation, const CallStatus* call = nullptr) {
-    return RunUpdateOnHandle<T>(
-        id,
-        [operation = std::move(operation)](Session& session, Handle& handle, PendingResult<T>&) {
-          return operation(session, handle);
+    const std::shared_ptr<Handle> handle = CO_TRY(FindHandleForCall(id));
+    Result<T> result = co_await runner_.Run<T>(
+        [&](Session& session) -> Task<Result<T>> {
+          CO_TRY(handle->CheckUsable());
+          co_return co_await operation(session, *handle);
         },
         call);
-  }
-
-  template <typename T, typename Operation>
-  Task<Result<T>> RunUpdateOnHandle(HandleId id, Operation operation, const CallStatus* call) {
-    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
-    if (!handle) co_return MakePosixError(EBADF);
-    // Such a handle has nothing to revalidate, so its close need not wait for the cluster.
-    if (handle->has_lost_lock && !handle->is_writable) CO_TRY(handle->CheckUsable());
-
-    Result<T> result = co_await runner_.RunOptionalUpdate<T>(
-        call, [&](Session& session, PendingResult<T>& pending) -> Task<Result<T>> {
-          CO_TRY(handle->CheckUsable());
-          co_return co_await operation(session, *handle, pending);
-        });
     CO_TRY(handle->CheckUsable());
     co_return result;
+  }
+
+  // Like RunOnHandle, but a write that is stored succeeds even if its handle has failed since,
+  // because the repetition of an append would duplicate it. The next call reports that failure.
+  Task<Result<uint64_t>> RunWrite(const WriteRequest& request, const CallStatus* call) {
+    const std::shared_ptr<Handle> handle = CO_TRY(FindHandleForCall(request.handle));
+    std::optional<TrackedWrite> buffered_write;
+    // The others also confirm redundancy, or the stores of other handles.
+    const bool is_plain = !request.is_synchronous && !request.writeback_check;
+    const auto is_stored = [&] { return is_plain && buffered_write && buffered_write->is_durable; };
+    const Result<uint64_t> offset = co_await runner_.RunOptionalUpdate<uint64_t>(
+        call, [&](Session& session, PendingResult<uint64_t>& pending) -> Task<Result<uint64_t>> {
+          if (is_stored()) co_return buffered_write->range.begin;
+          CO_TRY(handle->CheckUsable());
+          Task<Result<uint64_t>> write =
+              WriteFile(session, *handle->file, request, pending, buffered_write);
+          // The refusal of a write-back, or of a repeated call, would drop accepted data.
+          if (request.writeback_check || buffered_write) co_return co_await write;
+          co_return co_await WriteUnlessProgramRuns(session, handle->file->inode, std::move(write));
+        });
+    if (is_stored()) co_return buffered_write->range.begin;
+    // An unbuffered write succeeds only if its record is durable.
+    if (!is_plain || !offset || buffered_write) CO_TRY(handle->CheckUsable());
+    co_return offset;
+  }
+
+  Result<std::shared_ptr<Handle>> FindHandleForCall(HandleId id) const {
+    std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    if (!handle) return MakePosixError(EBADF);
+    // Such a handle has nothing to revalidate, so its close need not wait for the cluster.
+    if (handle->has_lost_lock && !handle->is_writable) TRY(handle->CheckUsable());
+    return handle;
   }
 
   // Calls `get_data_version` once the node has joined.

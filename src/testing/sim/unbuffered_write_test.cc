@@ -37,6 +37,11 @@ class WriterFarm : public FaultTestFarm {
     return handle;
   }
 
+  void LockFile(fs::HandleId handle) {
+    const file_lock::LockedRange range{file_lock::FileLockType::kExclusive};
+    EXPECT_TRUE(RunTask(kWriter, GetFileSystem(kWriter).SetFileLock({range, 1, handle}, nullptr)));
+  }
+
   // Makes the calls of the kernel for an open with O_TRUNC.
   fs::HandleId OpenAndTruncateFile() {
     const fs::HandleId handle = OpenFile();
@@ -118,6 +123,56 @@ TEST(UnbufferedWriteTest, AppendAcrossAFenceTakesEffectOnce) {
     EXPECT_TRUE(farm.ReadFile().ends_with(is_replayed ? "line\nownpeer" : "line\npeerown"));
     EXPECT_FALSE(farm.HasLostWrites());
     farm.ExpectClean();
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+// The fence fails the handle, because it ends the handle's file lock.
+TEST(UnbufferedWriteTest, AppendOfLockHolderFailsAtFenceOnlyIfItIsNotStored) {
+  std::set<bool> outcomes;
+  for (const Duration delay : {0ms, 7ms}) {
+    WriterFarm farm;
+    const fs::HandleId handle = farm.OpenTrainedFile();
+    farm.LockFile(handle);
+    const Incarnation incarnation = farm.GetMembership(kWriter).GetIncarnation();
+    const auto write = farm.StartCall(kWriter, &PathClient::Write, handle, std::nullopt, "own");
+    farm.RunFor(delay);
+    farm.SetIsolated(kWriter, true);
+    farm.WaitForRecovery(incarnation, kPeer);
+    ASSERT_FALSE(write->has_value());
+    farm.SetIsolated(kWriter, false);
+    const int write_errno = GetErrno(farm.WaitForCall(write));
+    EXPECT_EQ(GetErrno(farm.TryCall(kWriter, &PathClient::Close, handle)), EIO);
+    const bool is_stored = farm.ReadFile().ends_with("own");
+    outcomes.insert(is_stored);
+    EXPECT_EQ(write_errno, is_stored ? 0 : EIO);
+    EXPECT_EQ(farm.HasLostWrites(), !is_stored);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+// This append is buffered and flushed, because a peer is waiting for the inode's lock.
+TEST(UnbufferedWriteTest, FlushedAppendFailsAtFenceOnlyIfItIsNotStored) {
+  std::set<bool> outcomes;
+  for (Duration delay = 0ms; delay <= 4 * kRoundTrip; delay += kRoundTrip / 4) {
+    SCOPED_TRACE(delay.count());
+    WriterFarm farm;
+    const fs::HandleId handle = farm.OpenFile();
+    farm.LockFile(handle);
+    const fs::HandleId peer_handle = farm.Call(kPeer, &PathClient::Open, kPath, O_WRONLY);
+    const Incarnation incarnation = farm.GetMembership(kWriter).GetIncarnation();
+    const auto write = farm.StartCall(kWriter, &PathClient::Write, handle, std::nullopt, "own");
+    farm.StartCall(kPeer, &PathClient::Write, peer_handle, 0, "peer");
+    farm.RunFor(delay);
+    if (write->has_value()) break;
+    farm.SetIsolated(kWriter, true);
+    farm.WaitForRecovery(incarnation, kPeer);
+    farm.SetIsolated(kWriter, false);
+    const int write_errno = GetErrno(farm.WaitForCall(write));
+    EXPECT_EQ(GetErrno(farm.TryCall(kWriter, &PathClient::Close, handle)), EIO);
+    const bool is_stored = farm.ReadFile().ends_with("own");
+    outcomes.insert(is_stored);
+    EXPECT_EQ(write_errno, is_stored ? 0 : EIO);
   }
   EXPECT_EQ(outcomes.size(), 2);
 }

@@ -140,14 +140,14 @@ Task<Result<>> ClearSetIdBitsDurably(Session& session, CachedInode& cached,
 
 Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRequest& request,
                                  PendingResult<uint64_t>& pending,
-                                 std::optional<uint64_t>& buffered_offset) {
+                                 std::optional<TrackedWrite>& buffered_write) {
   const CallStatus* const call = pending.call;
   WriteBack& write_back = session.write_back;
   const FlushKind flush_kind =
       request.is_synchronous ? FlushKind::kRequested : FlushKind::kInternal;
-  if (buffered_offset) {
+  if (buffered_write) {
     CO_TRY(co_await write_back.Flush(file, nullptr, flush_kind));
-    co_return *buffered_offset;
+    co_return buffered_write->range.begin;
   }
   SpaceReservation reservation = CO_TRY(co_await ReserveWriteSpace(session, file, request));
   const bool has_room = write_back.HasRoom(file) || co_await write_back.WaitForRoom(file);
@@ -187,7 +187,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
       mark.reset();
       locked = {};
       reservation.reset();
-      co_return co_await WriteFile(session, file, request, pending, buffered_offset);
+      co_return co_await WriteFile(session, file, request, pending, buffered_write);
     }
     write = CO_TRY(co_await PlaceWrite(session, locked, file, request, call));
   }
@@ -199,10 +199,11 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     file.unreserved_windows.insert(windows.begin(), windows.end());
   }
   ++file.change_count;
+  buffered_write.emplace().range = {offset, offset + data.size()};
   write_back.BufferWrite(*locked.cached, file, offset, std::move(data),
                          request.offset ? WriteKind::kPositioned : WriteKind::kAppend);
+  file.buffer.TrackWrite(*buffered_write);
   reservation.reset();
-  buffered_offset = offset;
   UpdateDeferral(session, file, request);
   if (is_flushed || !has_room || file.unreserved_windows.size() >= kMaxUnreservedWindowCount) {
     Result<> flushed = co_await write_back.Flush(file, locked.cached.get(), flush_kind);

@@ -4,11 +4,11 @@
 
 namespace wutong::fs {
 
-// Implements FileSystem::Write. Sets `buffered_offset` once the write has taken effect, so that an
+// Implements FileSystem::Write. Sets `buffered_write` once the write has taken effect, so that an
 // attempt after a fence only completes its flush.
 Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRequest& request,
                                  PendingResult<uint64_t>& pending,
-                                 std::optional<uint64_t>& buffered_offset);
+                                 std::optional<TrackedWrite>& buffered_write);
 
 // Precedes a write or an O_TRUNC, which a fence restores. The mode change is durable on return, so
 // that the restored contents never have set-id bits. Requires X.

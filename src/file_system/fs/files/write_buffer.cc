@@ -40,6 +40,9 @@ void WriteBuffer::BeginUpload(UploadScope scope, uint64_t incomplete_append_offs
   uploading_ = dirty_.ExtractPrefix(leaves_last_window ? last_window : tail_offset);
   dirty_page_count_ = !dirty_.IsEmpty();
   pending_metadata_bytes_ = 0;
+  for (TrackedWrite& write : tracked_writes_) {
+    write.is_uploading = dirty_.FindData(write.range.begin) >= write.range.end;
+  }
 }
 
 void WriteBuffer::CancelUpload() {
@@ -52,19 +55,29 @@ void WriteBuffer::MarkLogged(uint64_t end, wal::Sequence sequence, size_t metada
   logged_.emplace_back(sequence, uploading_.ExtractPrefix(end));
   logged_memory_bytes_ += logged_.back().second.GetMemoryUsage();
   pending_metadata_bytes_ += metadata_bytes;
-  if (uploading_.IsEmpty()) metadata_bytes_ = pending_metadata_bytes_;
+  // The earlier records of an upload only stage its appends.
+  if (!uploading_.IsEmpty()) return;
+  metadata_bytes_ = pending_metadata_bytes_;
+  for (TrackedWrite& write : tracked_writes_) {
+    if (write.is_uploading && !write.sequence) write.sequence = sequence;
+  }
 }
 
 void WriteBuffer::ReleaseLogged(wal::Sequence sequence) {
   for (; !logged_.empty() && logged_.front().first <= sequence; logged_.pop_front()) {
     logged_memory_bytes_ -= logged_.front().second.GetMemoryUsage();
   }
+  for (TrackedWrite& write : tracked_writes_) {
+    write.is_durable = write.sequence && *write.sequence <= sequence;
+  }
+  tracked_writes_.remove_if([](const TrackedWrite& write) { return write.is_durable; });
 }
 
 void WriteBuffer::DropUncommitted() {
   dirty_ = {};
   uploading_ = {};
   dirty_page_count_ = 0;
+  tracked_writes_.remove_if([](const TrackedWrite& write) { return !write.sequence; });
 }
 
 void WriteBuffer::RollBack() {
@@ -74,6 +87,7 @@ void WriteBuffer::RollBack() {
   all_data.InsertFrom(dirty_);
   dirty_ = std::move(all_data);
   logged_memory_bytes_ = 0;
+  for (TrackedWrite& write : tracked_writes_) write.sequence.reset();
 }
 
 ByteRanges WriteBuffer::CopyUncommitted(uint64_t begin, uint64_t end) const {

@@ -29,12 +29,23 @@ inline bool KeepsBufferMark(UploadScope scope) {
 // A crash must not keep part of an append, because a peer's next append would follow that part.
 enum class WriteKind : uint8_t { kPositioned, kAppend };
 
+// A buffered write whose call has not returned. It outlasts fences, after which its call must know
+// whether the write has been stored. The hook links it into its WriteBuffer until that is decided.
+struct TrackedWrite : IntrusiveListHook {
+  ByteRange range;
+  bool is_uploading = false;              // The current upload has all of it that is not logged.
+  std::optional<wal::Sequence> sequence;  // The last record of that upload.
+  bool is_durable = false;
+};
+
 // The writes to one file that are not durable. Data is *dirty*, then *uploading*, and then *logged*
 // until its record is durable. The first two are *uncommitted*: the file's map does not have them,
 // and the node holds X on the inode. Only WriteBack changes a buffer.
 class WriteBuffer {
  public:
   void Insert(uint64_t offset, Buffer data, WriteKind kind = WriteKind::kPositioned);
+  // Call just after the Insert of `write.range`. `write` may be destroyed at any time.
+  void TrackWrite(TrackedWrite& write) { tracked_writes_.push_back(write); }
   // Leaves at least the last byte from `incomplete_append_offset` on.
   void BeginUpload(UploadScope scope, uint64_t incomplete_append_offset = UINT64_MAX);
   // Makes the uploading data dirty again.
@@ -66,6 +77,7 @@ class WriteBuffer {
   ByteRanges uploading_;
   std::list<std::pair<wal::Sequence, ByteRanges>> logged_;
   size_t logged_memory_bytes_ = 0;
+  IntrusiveList<TrackedWrite> tracked_writes_;
 
   uint64_t last_write_end_ = 0;
   WriteKind last_write_kind_ = WriteKind::kPositioned;

@@ -79,7 +79,52 @@ TEST(WriteBufferTest, WritesAccumulateUntilTheyOutweighTheirMetadata) {
   buffer.Insert(0, Buffer::CopyFrom("x"));
   buffer.BeginUpload(UploadScope::kAll);
   buffer.MarkLogged(1, wal::Sequence{1}, /*metadata_bytes=*/kMiB);
-  EXPECT_EQ(CountWritesUntilUpload(8 * kKiB, 16 * kKiB, buffer), 2048);
+  EXPECT_EQ(CountWritesUntilUpload(8 * kKiB, 16 * kKiB, std::move(buffer)), 2048);
+}
+
+class TrackedWriteTest : public testing::Test {
+ protected:
+  TrackedWriteTest() {
+    write_.range = {0, 8};
+    buffer_.Insert(0, Buffer::CopyFrom("01234567"));
+    buffer_.TrackWrite(write_);
+  }
+
+  WriteBuffer buffer_;
+  TrackedWrite write_;
+};
+
+TEST_F(TrackedWriteTest, IsDurableWithLastRecordOfItsUpload) {
+  buffer_.BeginUpload(UploadScope::kAll);
+  buffer_.Insert(0, Buffer::CopyFrom("later"));
+  buffer_.MarkLogged(4, /*sequence=*/1);
+  buffer_.MarkLogged(8, /*sequence=*/2);
+  buffer_.DropUncommitted();
+  buffer_.ReleaseLogged(1);
+  EXPECT_FALSE(write_.is_durable);
+  buffer_.ReleaseLogged(2);
+  EXPECT_TRUE(write_.is_durable);
+}
+
+TEST_F(TrackedWriteTest, NeedsRecordOfNextLogAfterRollBack) {
+  buffer_.BeginUpload(UploadScope::kAll);
+  buffer_.MarkLogged(8, /*sequence=*/1);
+  buffer_.RollBack();
+  buffer_.BeginUpload(UploadScope::kAll);
+  buffer_.MarkLogged(8, /*sequence=*/5);
+  buffer_.ReleaseLogged(4);
+  EXPECT_FALSE(write_.is_durable);
+  buffer_.ReleaseLogged(5);
+  EXPECT_TRUE(write_.is_durable);
+}
+
+TEST_F(TrackedWriteTest, IsNeverDurableAfterDrop) {
+  buffer_.DropUncommitted();
+  buffer_.Insert(0, Buffer::CopyFrom("replaced"));
+  buffer_.BeginUpload(UploadScope::kAll);
+  buffer_.MarkLogged(8, /*sequence=*/1);
+  buffer_.ReleaseLogged(1);
+  EXPECT_FALSE(write_.is_durable);
 }
 
 }  // namespace
