@@ -40,6 +40,10 @@ std::set<std::pair<fs::Timestamp, fs::Timestamp>> PollTimesDuringDeletion(Snapsh
   return times;
 }
 
+void VaryLatency(SnapshotFarm& farm, uint64_t seed) {
+  farm.GetSimulator().GetNetwork().GetOptions().max_latency = seed % 2 == 1 ? 200us : 10ms;
+}
+
 TEST(SnapshotCleanerTest, KeepsTimesOfListedDirectory) {
   SnapshotFarm farm;
   const fs::SnapshotId id = ChangeSharedDirectory(farm);
@@ -54,6 +58,22 @@ TEST(SnapshotCleanerTest, KeepsTimesOfListedDirectory) {
   farm.ExpectClean();
 }
 
+// In some seeds, another cleaner's request reaches the master while the master's own cleaner is
+// giving up X.
+TEST(SnapshotCleanerTest, KeepsTimesOfDirectoryThatSeveralNodesClean) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SnapshotFarm farm({.seed = seed, .node_count = 3 + (seed % 3)});
+    const fs::SnapshotId id = ChangeSharedDirectory(farm);
+    farm.RunFor(2s);
+    for (size_t i = 0; i < farm.GetNodeCount(); ++i)
+      farm.Call(i, &PathClient::ListDirectory, "/shot");
+    const auto expected_times = GetTimes(farm, 0, "/shot");
+    farm.RunFor(15s);
+    VaryLatency(farm, seed);
+    EXPECT_TRUE(PollTimesDuringDeletion(farm, id) == std::set{expected_times}) << "seed=" << seed;
+  }
+}
+
 TEST(SnapshotCleanerTest, KeepsTimesOfDirectoryWithIdleWriters) {
   SnapshotFarm farm;
   const fs::SnapshotId id = ChangeSharedDirectory(farm);
@@ -64,9 +84,10 @@ TEST(SnapshotCleanerTest, KeepsTimesOfDirectoryWithIdleWriters) {
   EXPECT_TRUE(GetTimes(farm, 0, "/shot").first <= later_time);
 }
 
-TEST(SnapshotCleanerTest, KeepsModificationTimeThatPrecedesChangeTime) {
+// The deletion starts `idle_time` after the last change.
+void ExpectDeletionKeepsDistinctTimes(uint64_t seed, Duration idle_time) {
   constexpr size_t kDirectoryCount = 16;
-  SnapshotFarm farm;
+  SnapshotFarm farm({.seed = seed});
   std::map<std::string, std::pair<fs::Timestamp, fs::Timestamp>> expected_times;
   for (size_t i = 0; i < kDirectoryCount; ++i) {
     const std::string path = fmt::format("/{}", i);
@@ -87,12 +108,29 @@ TEST(SnapshotCleanerTest, KeepsModificationTimeThatPrecedesChangeTime) {
     ASSERT_TRUE(farm.RunTask(index, farm.GetFileSystem(index).SetAttributes(inode, changes)));
     expected_times[path] = GetTimes(farm, index, path);
   }
-  farm.RunFor(200ms);  // Until then, a changed directory's time can still be an estimate.
+  farm.RunFor(idle_time);
+  VaryLatency(farm, seed);
   farm.Delete(id);
   for (size_t index = 0; index < farm.GetNodeCount(); ++index) {
     for (const auto& [path, times] : expected_times) {
       EXPECT_TRUE(GetTimes(farm, index, path) == times) << path << " on node " << index;
     }
+  }
+}
+
+TEST(SnapshotCleanerTest, KeepsModificationTimeThatPrecedesChangeTime) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    ExpectDeletionKeepsDistinctTimes(seed, /*idle_time=*/0s);
+  }
+}
+
+// In some seeds, a peer's cleaner makes the master revoke X before the holder's cleaner has used
+// it.
+TEST(SnapshotCleanerTest, KeepsTimesOfDirectoryWhoseIdleHolderCleansIt) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    ExpectDeletionKeepsDistinctTimes(seed, /*idle_time=*/200ms);
   }
 }
 

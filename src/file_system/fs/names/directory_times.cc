@@ -321,6 +321,8 @@ Task<bool> SettleIfIdle(Session& session, InodeNumber inode) {
     if (response.error().code == ErrorCode::kCorrupt) break;  // The lock request reports that.
     co_await backoff.WaitForRetry();
   }
+  // Otherwise a peer's settling could leave this node with SIX, and start estimates.
+  PreventTimeEstimates(session, inode, {});
   co_return true;
 }
 

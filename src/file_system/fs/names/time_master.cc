@@ -122,6 +122,13 @@ class TimeMaster : public std::enable_shared_from_this<TimeMaster> {
                         directory_);
   }
 
+  // Whether the table has X for this node, which is about to receive it, or to give up IX with it.
+  // No peer can estimate then. If estimates started, the next X would store the present.
+  bool IsOwnExclusiveLockInTransit(const lock::LockStatus& status) const {
+    return (session_.locks.GetRights(directory_) & lock::kIntentWrite) == 0 &&
+           ListHolders(status, lock::kWrite) == std::vector{session_.membership.GetNodeId()};
+  }
+
   void RecordEstimate(Timestamp time) {
     estimates_->latest_time = std::max(estimates_->latest_time, time);
   }
@@ -141,7 +148,7 @@ class TimeMaster : public std::enable_shared_from_this<TimeMaster> {
   // A node stages its block before it gives up IX, so the lock is checked first.
   Task<Result<>> CheckStoredTime(CachedInode& cached) {
     const lock::LockStatus status = CO_TRY(co_await GetLockStatus());
-    if (!HasWriters(status)) {
+    if (!HasWriters(status) || IsOwnExclusiveLockInTransit(status)) {
       const std::pair change_counters(status.intent_write_grant_count, cached.version);
       if (checked_change_counters_ == change_counters) co_return {};
       stored_ = CO_TRY(

@@ -250,6 +250,8 @@ Task<std::set<InodeNumber>> SettleDirectories(Session& session,
   }
   std::set<InodeNumber> changing_directories;
   const auto settle_directory = [&](InodeNumber directory) -> Task<> {
+    if (co_await SettleIfIdle(session, directory)) co_return;
+    co_await Sleep(kMinIdleTime);  // Its last change may have been just now.
     if (!co_await SettleIfIdle(session, directory)) changing_directories.insert(directory);
   };
   std::vector<Task<>> tasks;
