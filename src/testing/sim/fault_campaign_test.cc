@@ -121,13 +121,9 @@ TEST_F(FaultCampaignTest, ClusterContinuesAfterTwoRollbacksOfConsensusStoreWithi
   RunSeedWithExpectedFailure(200'102'091, "calls do not complete after the faults");
 }
 
-TEST_F(FaultCampaignTest, AppendThatFailsAtFenceIsNotStored) {
-  RunSeedWithExpectedFailure(7'101'907, "is not linearizable");
-}
+TEST_F(FaultCampaignTest, AppendThatFailsAtFenceIsNotStored) { ExpectNoViolation(7'101'907); }
 
-TEST_F(FaultCampaignTest, FlushOfUnlinkedFileThatFillsDisksEnds) {
-  RunSeedWithExpectedFailure(806'146, "inodes are not freed");
-}
+TEST_F(FaultCampaignTest, FlushOfUnlinkedFileThatFillsDisksEnds) { ExpectNoViolation(806'146); }
 
 TEST_F(FaultCampaignTest, GrantedStopsBesideStalledDiskKeepGroupsAvailable) {
   RunSeedWithExpectedFailure(630'500'024, "have made a group unavailable");

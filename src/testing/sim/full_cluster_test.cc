@@ -233,6 +233,35 @@ TEST_F(ExhaustedDisksTest, LocalRemovalEndsAWaitingClose) {
   EXPECT_EQ(GetErrno(farm_.WaitForCall(call)), ENOSPC);
 }
 
+// Each disk refuses a block of 1 MiB although it is below FillLimits::kExhausted, and the refusals
+// of all groups take longer than the backoff of the first.
+TEST(FullClusterTest, CloseOfUnlinkedFileEndsIfEveryGroupRefusesItsBlock) {
+  constexpr size_t kWriter = 3;
+  SmallFarm farm({.node_count = 4, .diskless_node_count = 1, .disk_size = 16 * kMiB});
+  const fs::HandleId handle = farm.Call(kWriter, &PathClient::Open, "/frame", O_WRONLY | O_CREAT);
+  farm.Call(kWriter, &PathClient::Unlink, "/frame");
+  farm.Call(kWriter, &PathClient::Write, handle, 0, GenerateBytes(1, kMiB));
+  farm.GetMachine(kWriter).Pause();
+  const Buffer data = Buffer::CopyFrom(std::string(128 * kKiB, 'x'));
+  for (size_t index = 0; index < kWriter; ++index) {
+    store::BlockStore& store = farm.GetStore(index);
+    GroupId group = 0;
+    while (farm.ListReplicaIndexes(group).front() != index) ++group;
+    for (BlockNumber number = MakeBlockNumber(group, 100);
+         store.GetUsage().used_bytes + (768 * kKiB) < store.GetUsage().capacity_bytes; ++number) {
+      ASSERT_TRUE(farm.RunTask(index, store.Write({MakeBlock(number, 1, data)}, {})));
+    }
+  }
+  auto& network = farm.GetSimulator().GetNetwork().GetOptions();
+  network.min_latency = network.max_latency = 30ms;
+  farm.GetMachine(kWriter).Resume();
+
+  const PendingCall<void> call = farm.StartCall(kWriter, &PathClient::Close, handle);
+  farm.RunFor(11min);
+  ASSERT_TRUE(call->has_value());
+  EXPECT_EQ(GetErrno(**call), ENOSPC);
+}
+
 TEST(FullClusterTest, CompactionOfMoreThanTheFreeSpaceLosesNoAcceptedWrite) {
   constexpr uint64_t kFileSize = 64 * kMiB;
   SmallFarm farm;

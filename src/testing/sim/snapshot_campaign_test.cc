@@ -37,9 +37,7 @@ TEST_F(SnapshotCampaignTest, DeletionCompletesIfLogMovesDuringItsTrim) {
 }
 
 TEST_F(SnapshotCampaignTest, InodeIsFreedSoonAfterFullAndSlowDisks) {
-  const std::string description = DescribeViolations(7'200'689);
-  if (description.contains("inodes are not freed")) GTEST_SKIP() << description;
-  EXPECT_EQ(description, "");
+  EXPECT_EQ(DescribeViolations(7'200'689), "");
 }
 
 TEST_F(SnapshotCampaignTest, CutIsInconsistentWithoutTheHold) {

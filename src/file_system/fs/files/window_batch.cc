@@ -148,6 +148,7 @@ Task<Result<>> WindowBatch::UploadWindows(std::span<WindowWrite> windows, size_t
     permit.emplace(co_await session_.write_back.GetUploadMemory().Acquire(memory_bytes));
   }
   for (WindowWrite& window : windows) CO_TRY(co_await BuildBlock(window));
+  std::set<GroupId> full_groups;
   for (int refusal_count = 0;; ++refusal_count) {
     const DiskLimit limit = refusal_count < kMaxRefusalCount ? disk_limit_ : DiskLimit::kExhausted;
     for (WindowWrite& window : windows) {
@@ -156,8 +157,11 @@ Task<Result<>> WindowBatch::UploadWindows(std::span<WindowWrite> windows, size_t
           {window.offset, window.bytes.size(), may_attach_, limit, window.preferred_group}));
     }
     const Result<> result = co_await WriteBlocks(windows);
+    if (result) session_.space.RecordStoredData();
     if (result || result.error().code != ErrorCode::kNoSpace) co_return result;
-    for (const WindowWrite& window : windows) session_.groups.MarkFull(GetGroupId(window.block));
+    for (const WindowWrite& window : windows) full_groups.insert(GetGroupId(window.block));
+    // If the earlier marks expired, the disks might never count as exhausted.
+    for (const GroupId group : full_groups) session_.groups.MarkFull(group);
     DiscardBlocks(windows);
   }
 }

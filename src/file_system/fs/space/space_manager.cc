@@ -194,14 +194,11 @@ uint64_t SpaceManager::GetMaxBufferedBytes() {
 Task<Result<>> SpaceManager::WaitForDiskSpace() {
   if (!HasRecentlyLackedDiskSpace()) exhaustion_start_time_ = GetTime();
   // With kFlush, the survey would wait for the caller.
-  const Result<> result =
-      co_await RepeatWhileFreeing([this] { return EstimateSpace(SurveyDepth::kReclaim); },
-                                  [this](const Estimate&) {
-                                    exhaustion_deadline_ = GetTime() + kExactUsagePeriod;
-                                    return !groups_.IsExhausted();
-                                  });
-  if (result) exhaustion_start_time_ = GetTime();
-  co_return result;
+  co_return co_await RepeatWhileFreeing([this] { return EstimateSpace(SurveyDepth::kReclaim); },
+                                        [this](const Estimate&) {
+                                          exhaustion_deadline_ = GetTime() + kExactUsagePeriod;
+                                          return !groups_.IsExhausted();
+                                        });
 }
 
 bool SpaceManager::HasDiskSpaceTimedOut() const {

@@ -56,8 +56,12 @@ class SpaceManager {
   // For reserved data: waits likewise while GroupSelector::IsExhausted.
   Task<Result<>> WaitForDiskSpace();
   bool HasRecentlyLackedDiskSpace() const { return GetTime() < exhaustion_deadline_; }
-  // After a failure of WaitForDiskSpace: whether all its calls have failed for 10 minutes.
+  // After a failure of WaitForDiskSpace: whether the node has lacked space, and has stored no file
+  // data, for 10 minutes.
   bool HasDiskSpaceTimedOut() const;
+  // Restarts that timeout. A success of WaitForDiskSpace does not, because the backoff of a full
+  // group can have expired during it.
+  void RecordStoredData() { exhaustion_start_time_ = GetTime(); }
   // A metadata block cannot move to another group: waits likewise until its own has room.
   Task<Result<>> WaitForMetadataSpace(BlockNumber number);
   // For a change that neither grows nor frees: waits likewise for GroupSelector::HasSpaceForUpdate.
