@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import shutil
 import signal
 import threading
 import time
@@ -29,20 +30,40 @@ def list_descendants(pid):
     return children + [pid for child in children for pid in list_descendants(child)]
 
 
+def kill_controller(cluster, index):
+    descendants = list_descendants(cluster.get_pid(index))
+    cluster.kill_nodes(index)
+    # Its etcd member exits after it, and completes a quorum until then.
+    wait_until(lambda: not any(map(is_process_running, descendants)))
+
+
 def test_stopped_controller_votes_at_once_after_another_has_died(create_cluster):
     cluster = create_cluster(5, disk_size="256M", settings=DISKLESS_CONTROLLERS)
     load = PublishLoad(cluster.mounts[3:])
     with load.run_publishers():
         cluster.stop_node(1)
         wait_until(lambda: find_warning(cluster, "MAJORITY_AT_RISK"))
-        descendants = list_descendants(cluster.get_pid(2))
-        cluster.kill_nodes(2)
-        # Its etcd member exits after it, and completes a quorum until then.
-        wait_until(lambda: not any(map(is_process_running, descendants)))
+        kill_controller(cluster, 2)
         cluster.start_node(1)
         verify_files(cluster.mounts[4], publish_files(cluster.mounts[3], "frame"))
     assert "other members have recorded its stop" in cluster.read_log(1)
     load.verify_files(cluster.mounts[1])
+
+
+def test_stopped_controller_votes_if_another_dies_between_its_join_and_its_vote(create_cluster):
+    cluster = create_cluster(5, disk_size="256M", settings=DISKLESS_CONTROLLERS)
+    files = publish_files(cluster.mounts[3], "before")
+    cluster.stop_node(1)
+    # The node joins, but cannot start its etcd member while a file replaces this directory.
+    tls_directory = cluster.get_data_directory(1) / "etcd" / "tls"
+    shutil.rmtree(tls_directory)
+    tls_directory.touch()
+    cluster.launch_nodes(1)
+    verify_files(cluster.mounts[1], files)
+    kill_controller(cluster, 2)
+    tls_directory.unlink()
+    wait_until(lambda: "other members have recorded its stop" in cluster.read_log(1))
+    verify_files(cluster.mounts[1], files | publish_files(cluster.mounts[3], "after"))
 
 
 def test_controller_with_disk_restarts_while_another_is_down(create_cluster):

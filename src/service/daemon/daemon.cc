@@ -307,8 +307,9 @@ Result<bool> RunNode(config::NodeConfig config, const host::Path& config_path,
   host::PauseDetector pause_detector([&loop] { return loop.GetTime(); },
                                      host::OpenReferenceClock());
   node::NodeOptions options = MakeNodeOptions(config, *keys, *authenticator);
-  options.controller.process = cluster::ProcessToken{loop.GenerateRandom() | 1};
-  const ExitReporter exit_reporter = TRY(ExitReporter::Start(config, options.controller.process));
+  const cluster::ProcessToken process{loop.GenerateRandom() | 1};
+  options.controller.process = process;
+  const ExitReporter exit_reporter = TRY(ExitReporter::Start(config, process));
   const HostResources resources = TRY(OpenResources(loop, config, *keys, exit_reporter));
   std::vector<std::string> unverified_nodes;
   const std::unique_ptr<node::Node> node = TRY(node::Node::Start(
@@ -327,8 +328,8 @@ Result<bool> RunNode(config::NodeConfig config, const host::Path& config_path,
       {*resources.map_storage, std::bind_front(FindMembership, node.get()),
        std::bind_front(&node::Node::GetControllers, node.get()),
        std::bind_front(&node::Node::WaitForDiskControllers, node.get()),
-       std::bind_front(&security::KeyStore::RecordControllerAddress, keys.get()),
-       unverified_nodes});
+       std::bind_front(&security::KeyStore::RecordControllerAddress, keys.get()), unverified_nodes,
+       process});
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.
   NodeMount mount(loop, *node, config, exit_reporter, keys->GetCredentials().cluster_id);

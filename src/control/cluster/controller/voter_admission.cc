@@ -189,6 +189,20 @@ bool IsStopRecordSufficient(const std::string& name, const ClusterMap& saved_map
          }) < (has_silent_controller ? 1 : 2);
 }
 
+bool HasStoredJoinOfProcess(const std::string& name, ProcessToken process,
+                            const ClusterMap& saved_map, const ClusterMap* stored_map) {
+  if (process == ProcessToken::kNone || stored_map == nullptr ||
+      !IsAncestor(saved_map, *stored_map)) {
+    return false;
+  }
+  const std::optional<NodeId> id = FindNodeByName(*stored_map, name);
+  if (!id) return false;
+  const NodeRecord& node = stored_map->nodes.at(*id);
+  const auto live = stored_map->incarnations.find(node.incarnation);
+  return process ==
+         (live == stored_map->incarnations.end() ? node.fence.process : live->second.process);
+}
+
 VoterAdmission::VoterAdmission(EventLoop& loop, rpc::RpcEndpoint& rpc, std::string name,
                                ConsensusMember* member, Sources sources)
     : rpc_(rpc),
@@ -256,6 +270,7 @@ Task<> VoterAdmission::Run() {
       saved_map = {.epoch = map->epoch, .nodes = map->nodes, .cluster_id = map->cluster_id};
       RecordMap(*map);
       sources_.unverified_nodes.clear();
+      has_stored_join_ = false;
     }
     interval = std::min(interval * 3 / 2, kMaxCheckInterval);
   }
@@ -297,7 +312,9 @@ Task<> VoterAdmission::CheckSavedData(const ClusterMap& saved_map) {
     member_->SetStopRecordSufficient(false);
     co_return;
   }
-  member_->SetStopRecordSufficient(IsStopRecordSufficient(own_report_.name, saved_map, reports));
+  // This does not wait for the read below, which takes long if a member is silent.
+  member_->SetStopRecordSufficient(has_stored_join_ ||
+                                   IsStopRecordSufficient(own_report_.name, saved_map, reports));
   std::optional<ClusterMap> map;
   if (std::ranges::any_of(reports, &VoterReport::IsRunning) &&
       std::ranges::any_of(reports,
@@ -306,6 +323,7 @@ Task<> VoterAdmission::CheckSavedData(const ClusterMap& saved_map) {
   }
   const ClusterMap* stored_map = map ? &*map : nullptr;
   const std::string& name = own_report_.name;
+  has_stored_join_ = HasStoredJoinOfProcess(name, sources_.process, saved_map, stored_map);
   const size_t member_count = member_->GetMemberCount();
   if (!MayVoteWithSavedData(name, saved_map, member_count, reports, stored_map)) co_return;
   sources_.unverified_nodes =

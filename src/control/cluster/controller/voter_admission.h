@@ -81,6 +81,12 @@ std::vector<std::string> ListUnverifiedNodes(const std::string& name, const Clus
 bool IsStopRecordSufficient(const std::string& name, const ClusterMap& saved_map,
                             const std::vector<VoterReport>& reports);
 
+// Whether `stored_map`, as in MayVoteWithSavedData, has a join of node `name` by `process`, which
+// is this one. Every running member has then applied all that was committed before this process
+// started, so a stop record that it still has proves as much as one that a quorum returns.
+bool HasStoredJoinOfProcess(const std::string& name, ProcessToken process,
+                            const ClusterMap& saved_map, const ClusterMap* stored_map);
+
 // This machine's member of the consensus store.
 class ConsensusMember {
  public:
@@ -100,7 +106,7 @@ class ConsensusMember {
       std::string prefix) const = 0;
   // Starts an unproven member with its data.
   virtual void TrustData() = 0;
-  // Passes the latest result of IsStopRecordSufficient to an unproven member.
+  // Tells an unproven member whether IsStopRecordSufficient or HasStoredJoinOfProcess holds.
   virtual void SetStopRecordSufficient(bool is_sufficient) = 0;
 };
 
@@ -116,6 +122,7 @@ class VoterAdmission {
     std::function<void(const Address&)> on_member_address;
     // Receives the value for JoinOptions::unverified_nodes.
     std::vector<std::string>& unverified_nodes;
+    ProcessToken process = ProcessToken::kNone;  // Of this process.
   };
 
   // `member` is null unless the node is a controller. The arguments must outlive this object.
@@ -138,7 +145,8 @@ class VoterAdmission {
   VoterReport own_report_;
   std::map<std::string, VoterReport> received_reports_;  // By name, since the last check.
   std::optional<std::vector<Address>> disk_controllers_;
-  bool is_key_refused_ = false;  // In the last check.
+  bool is_key_refused_ = false;   // In the last check.
+  bool has_stored_join_ = false;  // HasStoredJoinOfProcess, in the last check.
   TaskScope scope_;
   std::shared_ptr<void> registration_;
 };

@@ -153,6 +153,41 @@ TEST_F(AbsentControllerTest, RefusesMemberThatHasJoinedSinceItsSavedMap) {
   EXPECT_FALSE(MayVote(&stored_map));
 }
 
+TEST_F(AbsentControllerTest, AcceptsOnlyStoredJoinOfOwnProcess) {
+  constexpr ProcessToken kOwnProcess{5};
+  ClusterMap stored_map = LeaveCluster();
+  const auto has_join = [&](ProcessToken process) {
+    return HasStoredJoinOfProcess("0", process, map_, &stored_map);
+  };
+  EXPECT_FALSE(has_join(kOwnProcess));
+  EXPECT_FALSE(has_join(ProcessToken::kNone));
+  stored_map.nodes[0].incarnation = 9;
+  stored_map.incarnations[9] = {.node = 0, .process = ProcessToken{4}};
+  EXPECT_FALSE(has_join(kOwnProcess));
+  stored_map.incarnations[9].process = kOwnProcess;
+  EXPECT_TRUE(has_join(kOwnProcess));
+  EXPECT_FALSE(HasStoredJoinOfProcess("0", kOwnProcess, map_, nullptr));
+
+  stored_map.nodes[0].incarnation = 0;
+  stored_map.nodes[0].fence = {kOwnProcess, 9};
+  EXPECT_TRUE(has_join(kOwnProcess));
+  ++stored_map.cluster_id;
+  EXPECT_FALSE(has_join(kOwnProcess));
+}
+
+// An expected failure: the leader has died before the running member learned of the join's commit,
+// and a report does not say which process has joined.
+TEST_F(AbsentControllerTest, AcceptsStopRecordIfOnlyNodesHaveJoinOfOwnProcess) {
+  map_.disks.erase(DiskId{0});
+  map_.disks.erase(DiskId{2});
+  const ClusterMap stored_map = LeaveCluster();
+  ASSERT_TRUE(IsStopRecordSufficient("0", map_, reports_));
+  reports_.back().join_epochs["0"] = ++reports_.back().epoch;
+  const bool is_accepted = IsStopRecordSufficient("0", map_, reports_) ||
+                           HasStoredJoinOfProcess("0", ProcessToken{5}, map_, &stored_map);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
+}
+
 TEST(VoterAdmissionTest, StartsOnlyMemberUnlessStoreHasGrown) {
   EXPECT_TRUE(MayVote(2, {}, /*member_count=*/1));
   EXPECT_TRUE(MayVote(2, {MakeReport(1, kJoining, 101)}, /*member_count=*/1));
