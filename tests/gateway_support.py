@@ -86,7 +86,7 @@ def restart_node(cluster):
 
 def fence_node(cluster):
     with cluster.keep_nodes_paused(0):
-        wait_until(lambda: cluster.get_node_statuses(1)[0]["state"] == "down")
+        cluster.wait_for_node_state(0, "down", observer_index=1)
     cluster.wait_for_recovery()
 
 

@@ -268,6 +268,11 @@ class LocalCluster:
         return {int(node["name"].removeprefix("node")): node
                 for node in self.get_status(index).get("nodes", [])}
 
+    def wait_for_node_state(self, index, state, observer_index=0, timeout=60):
+        """The status has no nodes if the failover of the active controller takes over 3 s."""
+        wait_until(lambda: self.get_node_statuses(observer_index).get(index, {}).get("state")
+                   == state, timeout)
+
     def get_active_controller(self):
         active_controller = self.get_status()["active_controller"]
         return next(index for index, node in self.get_node_statuses().items()

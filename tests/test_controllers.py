@@ -70,7 +70,7 @@ def test_controller_with_disk_restarts_while_another_is_down(create_cluster):
     cluster = create_cluster(5, disk_size="256M", settings={"backfill_delay_seconds": 1})
     files = publish_files(cluster.mounts[3], "before")
     cluster.kill_nodes(2)
-    wait_until(lambda: cluster.get_node(2)["state"] == "down")
+    cluster.wait_for_node_state(2, "down")
     cluster.stop_node(1)
     cluster.start_node(1)
     verify_files(cluster.mounts[1], files | publish_files(cluster.mounts[3], "after"))
@@ -98,7 +98,7 @@ def test_removal_waits_for_etcd(create_cluster):
     """Each member is absent for a moment after the removal of a controller, to drop its key."""
     cluster = create_cluster(4, disk_size="256M", settings={"3:has_disk": False})
     cluster.stop_node(3)
-    wait_until(lambda: cluster.get_node(3)["state"] == "down")
+    cluster.wait_for_node_state(3, "down")
     pids = [pid for index in range(3) for pid in list_descendants(cluster.get_pid(index))
             if Path(f"/proc/{pid}/comm").read_text() == "etcd\n"]
     assert len(pids) == 3
@@ -198,9 +198,9 @@ def test_controllers_from_before_takeover_rejoin(cluster):
         run_wutong("node", "take-over", "--other-controllers-are-lost",
                    "--config", cluster.get_config_path(0))
         cluster.launch_nodes(0)
-        wait_until(lambda: cluster.get_node_statuses().get(1, {}).get("state") == "down")
+        cluster.wait_for_node_state(1, "down")
         # Until the node has joined its own controller, it can join the former majority instead.
-        wait_until(lambda: cluster.get_node(0)["state"] == "up")
+        cluster.wait_for_node_state(0, "up")
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)

@@ -176,7 +176,7 @@ def test_rocksdb_can_rotate_its_text_log_and_open_its_empty_log(cluster, fault):
             cluster.start_node(2)
         else:
             with cluster.keep_nodes_paused(2):
-                wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+                cluster.wait_for_node_state(2, "down")
         for name in ("log", "text_log"):
             assert database.evaluate_expression(f"{name}.write(b'error')") == "EIO"
     assert (mount / "000004.log").read_bytes() == b""
@@ -214,7 +214,7 @@ def test_refused_write_of_former_holder_is_a_loss(cluster, fault):
             crash_under_writers(cluster)
         else:
             with cluster.keep_nodes_paused(2):
-                wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+                cluster.wait_for_node_state(2, "down")
         with (peer / "taken").open("ab") as file:
             file.write(b"peer")
         for index in range(2):
@@ -230,7 +230,7 @@ def test_refused_write_of_former_holder_is_a_loss(cluster, fault):
 def test_refused_write_is_a_loss_after_earlier_event_and_own_truncation(cluster, first_event):
     def fence_node():
         with cluster.keep_nodes_paused(2):
-            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+            cluster.wait_for_node_state(2, "down")
 
     mount = cluster.mounts[2]
     (mount / "partial").write_bytes(b"earlier attempt")
@@ -254,7 +254,7 @@ def test_refused_write_is_a_loss_after_write_of_wrapper(cluster, redirection):
             f" cwd='{mount}', stdin=-1, stdout=file, stderr=-1))")
         wrapper.evaluate_expression("job.stderr.readline() and os.fsync(file)")
         with cluster.keep_nodes_paused(2):
-            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+            cluster.wait_for_node_state(2, "down")
         results = [wrapper.evaluate_expression(expression) for expression in (
             "file.write(b'progress')", "job.communicate(b'go') and job.returncode != 0")]
     if results != ["8", "True"]:

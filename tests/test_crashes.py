@@ -3,13 +3,14 @@
 import contextlib
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
 from background_load import PublishLoad
-from local_cluster import FULL_TIMEOUT_AGE, poll_until, wait_until
+from local_cluster import FULL_TIMEOUT_AGE, is_waiting_for_reply, poll_until, wait_until
 from posix_support import cache_name, call_libc, requires_root
 
 REMOUNT_FLAGS = 0x20 | 0x2 | 0x4  # MS_REMOUNT, MS_NOSUID and MS_NODEV.
@@ -43,17 +44,19 @@ def test_fence_waits_for_lease_without_watchdog(cluster):
 
 
 def kill_after_eviction(cluster):
-    """Returns False if the grant of the evicted inode may have ended before the node's pause."""
+    """Returns False if the inode has no valid grant after the node's pause."""
     path, pid = cluster.mounts[2] / "frame", cluster.get_pid(2)
     cluster.list_watchdogs(2)  # Waits for the watchdog's start.
     time.sleep(FULL_TIMEOUT_AGE)
-    start_time = time.monotonic()
     cache_name(path)
     cluster.pause_node(2)
     wait_until(lambda: "\nState:\tT" in Path(f"/proc/{pid}/status").read_text(), interval=0.001)
-    if time.monotonic() - start_time > 0.5:
-        cluster.resume_node(2)
-        return False
+    with subprocess.Popen(["test", "-s", path]) as check:
+        wait_until(lambda: check.poll() is not None or is_waiting_for_reply(check.pid),
+                   interval=0.001)
+        if check.returncode is None:
+            cluster.resume_node(2)
+            return False
     # A remount evicts the unused inodes of this mount only.
     call_libc("mount", None, bytes(cluster.mounts[2]), None, REMOUNT_FLAGS, None)
     cluster.kill_nodes(2)
@@ -66,7 +69,7 @@ def kill_after_eviction(cluster):
 def test_exit_is_reported_after_eviction_of_inode(cluster):
     (cluster.mounts[0] / "frame").write_bytes(b"frame")
     if not any(kill_after_eviction(cluster) for _ in range(20)):
-        pytest.skip("no pause of the node has followed its reply within 0.5 s")
+        pytest.skip("no grant has lasted until the pause of the node")
     causes = ("its process has exited", "its lease has expired")
     if not poll_until(lambda: any(count_fences(cluster, cause) for cause in causes), 60):
         pytest.fail("the killed node was not fenced within 60 s")

@@ -149,7 +149,7 @@ def test_cluster_restarts_after_loss_of_every_disk(cluster):
 def test_accept_loss_changes_nothing_in_a_degraded_cluster(cluster):
     files = publish_files(cluster.mounts[2], "frame")
     cluster.erase_nodes(2)
-    wait_until(lambda: cluster.get_node(2)["state"] == "down")
+    cluster.wait_for_node_state(2, "down")
     refusal = run_wutong("accept-loss", cluster.mounts[0], "--dry-run", "--log", 999, check=False)
     assert refusal.returncode == 1 and "incarnation 999" in refusal.stderr
     verify_files(cluster.mounts[1], files)

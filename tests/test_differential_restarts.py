@@ -7,8 +7,7 @@ import pytest
 
 from differential import scenarios
 from differential.actor import generate_frame
-from differential.execution import (inject_faults, list_executions, run_steps_in_turn,
-                                    wait_for_fence)
+from differential.execution import inject_faults, list_executions, run_steps_in_turn
 from differential.oracle import list_violations
 from posix_support import MIB, requires_root, select_size
 
@@ -79,7 +78,7 @@ def test_close_after_fault_and_loss_of_replica_leaves_two_copies(create_cluster,
     def kill_storage_node():
         time.sleep(RECENT_WRITE_SECONDS)
         cluster.kill_nodes(lost_node)
-        wait_for_fence(cluster, lost_node)
+        cluster.wait_for_node_state(lost_node, "down")
 
     executions = run_executions(cluster, writer, scenarios.REDUNDANCY_SCENARIOS, faults,
                                 kill_storage_node)

@@ -58,7 +58,7 @@ def test_14_mount_works_again_after_lease_expiry(namespace_cluster):
     cluster = namespace_cluster
     files = publish_files(cluster.mounts[0], "before")
     cluster.partition_nodes([0], range(1, cluster.node_count))
-    wait_until(lambda: cluster.get_node_statuses(1)[0]["state"] == "down")
+    cluster.wait_for_node_state(0, "down", observer_index=1)
     files |= publish_files(cluster.mounts[1], "before")
     cluster.heal_network()
     verify_files(cluster.mounts[0], files)

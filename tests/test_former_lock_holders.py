@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from local_cluster import run_wutong, wait_until
+from local_cluster import run_wutong
 from posix_support import requires_root
 from remote_interpreter import RemoteInterpreter
 
@@ -29,7 +29,7 @@ SHELL_HOLDERS = {
 
 def fence_node(cluster):
     with cluster.keep_nodes_paused(HOLDER_NODE):
-        wait_until(lambda: cluster.get_node_statuses()[HOLDER_NODE]["state"] == "down")
+        cluster.wait_for_node_state(HOLDER_NODE, "down")
     cluster.wait_for_recovery()
 
 

@@ -179,7 +179,7 @@ def test_lost_lock_stays_lost_and_crash_ends_kept_lock(create_cluster):
     with RemoteInterpreter(mount / "lost") as former, RemoteInterpreter(mount / "kept") as holder:
         assert former.evaluate_expression(LOCK) == "None"
         with cluster.keep_nodes_paused(2):
-            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+            cluster.wait_for_node_state(2, "down")
         cluster.wait_for_recovery()
         assert holder.evaluate_expression(LOCK) == "None"
         cluster.restart_node(2)

@@ -161,7 +161,7 @@ def test_nested_mounts_survive_peer_changes_and_fence(cluster):
 
     def fence_node():
         with cluster.keep_nodes_paused(0):
-            wait_until(lambda: cluster.get_node_statuses(1).get(0, {}).get("state") == "down")
+            cluster.wait_for_node_state(0, "down", observer_index=1)
 
     with start_container(local) as check_mounts:
         for change in (lambda: get_errno(os.rmdir, peer / "library"),

@@ -329,7 +329,8 @@ def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event)
 
 
 def test_stop_waits_for_marks_that_need_lock_of_paused_peer(create_cluster):
-    cluster = create_cluster(5)
+    # With disks, the groups that nodes 3 and 4 share would be unavailable after the stop.
+    cluster = create_cluster(5, settings={"3:has_disk": False, "4:has_disk": False})
     peer, reader, mount = cluster.mounts[0], *cluster.mounts[3:]
     with RemoteInterpreter(mount / "partial", "wb") as writer:
         # The duplicate's close leaves nothing to flush.

@@ -314,15 +314,16 @@ def test_mapping_with_thousands_of_dirty_pages_keeps_no_old_page_without_lease(c
     peer_path, _, local_path = (mount / "asset" for mount in cluster.mounts)
     stride, dirty_count = 2 * PAGE_SIZE, 4096
     peer_path.write_bytes(b"o" * stride * dirty_count)
+    local_path.with_name("other").touch()
     with open(local_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
         residency = ctypes.create_string_buffer(2 * dirty_count)
         mapping.read()
         mapping[::stride] = b"M" * dirty_count
         with cluster.keep_nodes_paused(2):
-            contents = peer_path.read_bytes()  # Waits for the fence.
+            peer_path.with_name("other").unlink()  # Waits for the fence.
             call_libc("mincore", address, ctypes.c_size_t(len(mapping)), residency)
-    if b"M" in contents:
+    if not all(flags & 1 for flags in residency.raw[::2]):  # A dirty page cannot be dropped.
         pytest.skip("the kernel wrote the pages back before the pause")
     assert sum(flags & 1 for flags in residency.raw[1::2]) == 0
 

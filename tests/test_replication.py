@@ -68,7 +68,7 @@ def test_files_closed_while_degraded_survive_loss_of_their_writer(create_cluster
     cluster = create_cluster(5)
     cluster.kill_nodes(4)
     files = publish_files(cluster.mounts[STORAGE_NODE], "during-fence")
-    wait_until(lambda: cluster.get_node(4)["state"] == "down")
+    cluster.wait_for_node_state(4, "down")
     files |= publish_files(cluster.mounts[STORAGE_NODE], "degraded", range(MIB, MIB + 32))
     cluster.erase_nodes(STORAGE_NODE)
     cluster.launch_nodes(4)
@@ -93,7 +93,7 @@ def test_merge_waits_for_the_only_current_copy(create_cluster):
     cluster.launch_nodes(STORAGE_NODE)
     wait_until(lambda: "lost groups: []" not in
                run_wutong("accept-loss", cluster.mounts[0], "--dry-run").stdout)
-    wait_until(lambda: cluster.get_node(STORAGE_NODE)["state"] == "up")
+    cluster.wait_for_node_state(STORAGE_NODE, "up")
     assert "lost groups: []" not in run_wutong("accept-loss", cluster.mounts[0], "--dry-run").stdout
 
     cluster.start()

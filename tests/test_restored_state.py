@@ -35,7 +35,7 @@ def evaluate_steps(interpreter, *expressions):
 
 
 def wait_for_fence(cluster):
-    wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+    cluster.wait_for_node_state(2, "down")
 
 
 def is_next_program_ready(cluster, index):

@@ -8,7 +8,6 @@ import subprocess
 
 import pytest
 
-from local_cluster import wait_until
 from posix_support import get_errno, run_command
 from remote_interpreter import RemoteInterpreter
 
@@ -19,7 +18,7 @@ def test_peer_changes_program_only_after_it_exits(cluster):
     with subprocess.Popen([local], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert get_errno(os.open, peer, os.O_WRONLY) == errno.ETXTBSY
         with cluster.keep_nodes_paused(2):
-            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+            cluster.wait_for_node_state(2, "down")
         local.stat()  # Waits for the rejoin.
         cluster.wait_for_recovery()
         assert get_errno(os.truncate, peer, 0) == errno.ETXTBSY
@@ -54,7 +53,7 @@ def test_writer_of_executable_file_survives_fence_after_unlock(cluster):
         for operation in ("LOCK_SH", "LOCK_UN"):
             assert writer.evaluate_expression(f"fcntl.flock(file, fcntl.{operation})") == "None"
         with cluster.keep_nodes_paused(2):
-            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+            cluster.wait_for_node_state(2, "down")
         assert writer.evaluate_expression("file.write(b'row'), file.close()") == "(3, None)"
 
 

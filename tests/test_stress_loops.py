@@ -84,7 +84,7 @@ def test_loops_across_fence(create_cluster, family):
         time.sleep(0.3)
         isolate_node()
         try:
-            wait_until(lambda: cluster.get_node_statuses(1).get(0, {}).get("state") == "down")
+            cluster.wait_for_node_state(0, "down", observer_index=1)
             time.sleep(1)  # The peers change what node 0 has cached.
         finally:
             cluster.resume_node(0)

@@ -113,20 +113,16 @@ def restart_node(cluster, index, run_peer_steps):
     assert command.returncode == 0
 
 
-def wait_for_fence(cluster, index):
-    wait_until(lambda: cluster.get_node(index)["state"] == "down")
-
-
 def crash_node(cluster, index, run_peer_steps):
     cluster.kill_nodes(index)
-    wait_for_fence(cluster, index)
+    cluster.wait_for_node_state(index, "down")
     run_peer_steps()
     cluster.start_node(index)
 
 
 def fence_node(cluster, index, run_peer_steps):
     with cluster.keep_nodes_paused(index):
-        wait_for_fence(cluster, index)
+        cluster.wait_for_node_state(index, "down")
         run_peer_steps()
 
 
