@@ -70,13 +70,13 @@ class ProcessInspector {
   // Includes those that sleep uninterruptibly, and omits the threads of the node.
   virtual Task<std::vector<ThreadId>> ListRunnableThreads() = 0;
 
-  // The next two need kDescriptorScanTimeout. This sets each `process_ids` to those among them and
-  // `candidate_ids` that may have the description. Without a `handle`, it leaves none only if no
-  // process at all may have it.
+  // Sets each `process_ids` to those among them and `candidate_ids` that may have the description.
+  // Without a `handle`, it leaves none only if no process at all may have it. After a stall of
+  // kDescriptorScanTimeout, it returns `users` unchanged.
   virtual Task<std::vector<FileUsers>> SelectFileUsers(std::vector<FileUsers> users,
                                                        std::vector<ThreadId> candidate_ids) = 0;
   // Returns the processes that have an O_RDWR descriptor or a writable shared mapping of one of
-  // `files`.
+  // `files`, or none after such a stall.
   virtual Task<std::vector<FileWriter>> FindFileWriters(std::set<FileIdentity> files) = 0;
   // Returns the id of the thread's process, followed by those of its ancestors. Returns none once
   // the thread has been reaped.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "fuse/handover/saved_state.h"
-#include "runtime/combinators.h"
 
 namespace wutong::fuse {
 namespace {
@@ -150,17 +149,13 @@ Task<> FormerHolders::RefreshHolders(std::vector<ThreadId> candidate_ids) {
     numbers.push_back(number);
     holders.push_back(lock.holders);
   }
-  // After a timeout, the holders stay listed.
-  if (const auto updated = co_await RunWithTimeout(
-          context_.processes.SelectFileUsers(std::move(holders), candidate_ids),
-          kDescriptorScanTimeout)) {
-    for (size_t index = 0; index < numbers.size(); ++index) {
-      if (const auto lock = lost_locks_.find(numbers[index]); lock != lost_locks_.end()) {
-        lock->second.holders.process_ids = updated->at(index).process_ids;
-      }
+  holders = co_await context_.processes.SelectFileUsers(std::move(holders), candidate_ids);
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    if (const auto lock = lost_locks_.find(numbers[index]); lock != lost_locks_.end()) {
+      lock->second.holders.process_ids = holders.at(index).process_ids;
     }
-    checked_process_ids_.insert(candidate_ids.begin(), candidate_ids.end());
   }
+  checked_process_ids_.insert(candidate_ids.begin(), candidate_ids.end());
   // Until its RELEASE, some process has the handle.
   EraseLostLocks([](const LostLock& lock) {
     return !lock.holders.handle && lock.holders.process_ids.empty();

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/combinators.h"
-
 namespace wutong::fuse {
 namespace {
 
@@ -24,12 +22,11 @@ Task<UsersByInode> FindUsers(HandlerContext& context, const FileWriters& writers
     inodes_by_file[file] = inode;
   }
   if (mappable_files.empty()) co_return users;
-  if (const auto mappers = co_await RunWithTimeout(
-          context.processes.FindFileWriters(std::move(mappable_files)), kDescriptorScanTimeout)) {
-    for (const FileWriter& mapper : *mappers) {
-      users[inodes_by_file.at(mapper.file)].push_back(
-          {.process_id = mapper.process_id, .may_map = true, .is_mapping = mapper.is_mapping});
-    }
+  const std::vector<FileWriter> mappers =
+      co_await context.processes.FindFileWriters(std::move(mappable_files));
+  for (const FileWriter& mapper : mappers) {
+    users[inodes_by_file.at(mapper.file)].push_back(
+        {.process_id = mapper.process_id, .may_map = true, .is_mapping = mapper.is_mapping});
   }
   co_return users;
 }
@@ -42,10 +39,9 @@ Task<std::set<ThreadId>> FindHolders(ProcessInspector& processes,
   for (const std::shared_ptr<LockProcesses>& lock : locks) {
     users.emplace_back(lock->users).includes_exited = true;
   }
-  const std::optional<std::vector<FileUsers>> selected_users = co_await RunWithTimeout(
-      processes.SelectFileUsers(users, std::move(candidate_ids)), kDescriptorScanTimeout);
+  users = co_await processes.SelectFileUsers(std::move(users), std::move(candidate_ids));
   std::set<ThreadId> holder_ids;
-  for (const FileUsers& selected : selected_users.value_or(users)) {
+  for (const FileUsers& selected : users) {
     holder_ids.insert(selected.process_ids.begin(), selected.process_ids.end());
   }
   for (const std::shared_ptr<LockProcesses>& lock : locks) {

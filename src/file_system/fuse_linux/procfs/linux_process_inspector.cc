@@ -37,6 +37,28 @@ ThreadState ReadThreadStateOrExit(ThreadId thread_id) {
   return has_exited ? ThreadState{.has_exited = true} : ReadThreadState(thread_id);
 }
 
+// Completes when `step_count` has not changed for kDescriptorScanTimeout.
+Task<> WaitForStall(std::shared_ptr<const std::atomic<uint64_t>> step_count) {
+  constexpr Duration kPollInterval = 100ms;
+  for (Duration stall_time = 0ns; stall_time < kDescriptorScanTimeout;) {
+    const uint64_t previous_count = *step_count;
+    co_await Sleep(kPollInterval);
+    stall_time = *step_count == previous_count ? stall_time + kPollInterval : 0ns;
+  }
+}
+
+// Returns `fallback` only if the scan stalls. A scan of all processes of a busy machine is slow.
+template <typename T, typename Function>
+Task<T> RunScan(WorkerPool& workers, T fallback, Function function) {
+  const auto step_count = std::make_shared<std::atomic<uint64_t>>();
+  auto run_scan = [scan = DescriptorScan(step_count), function]() mutable {
+    return function(scan);
+  };
+  std::optional<T> result = co_await RunUntil(
+      workers.RunFunction(kDescriptors, fallback, std::move(run_scan)), WaitForStall(step_count));
+  co_return std::move(result).value_or(std::move(fallback));
+}
+
 // A read blocks if its thread has just entered execve(2), which can wait for this node. The next
 // attempt omits that read.
 Task<std::vector<ThreadState>> ReadStates(WorkerPool& workers, std::vector<ThreadId> thread_ids,
@@ -124,16 +146,17 @@ Task<UsedNodes> LinuxProcessInspector::ListUsedNodes() {
 
 Task<std::vector<FileUsers>> LinuxProcessInspector::SelectFileUsers(
     std::vector<FileUsers> users, std::vector<ThreadId> candidate_ids) {
-  auto select_users = [scan = DescriptorScan(), users, candidate_ids]() mutable {
+  auto select_users = [users, candidate_ids](DescriptorScan& scan) mutable {
     for (FileUsers& entry : users) entry.process_ids = scan.SelectUsers(entry, candidate_ids);
     return users;
   };
-  return workers_.RunFunction(kDescriptors, std::move(users), std::move(select_users));
+  return RunScan(workers_, std::move(users), std::move(select_users));
 }
 
 Task<std::vector<FileWriter>> LinuxProcessInspector::FindFileWriters(std::set<FileIdentity> files) {
-  return workers_.RunFunction(kDescriptors, std::vector<FileWriter>(),
-                              std::bind_front(DescriptorScan::FindWriters, std::move(files)));
+  return RunScan(
+      workers_, std::vector<FileWriter>(),
+      [files = std::move(files)](DescriptorScan& scan) { return scan.FindWriters(files); });
 }
 
 Task<std::vector<ThreadId>> LinuxProcessInspector::ListAncestors(ThreadId thread_id) {

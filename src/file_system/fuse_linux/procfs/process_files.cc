@@ -133,10 +133,12 @@ void InsertMountedNodes(const std::filesystem::path& process_directory, uint64_t
 
 std::optional<DescriptorScan::OpenFiles> DescriptorScan::ListOpenFiles(ThreadId process_id) {
   if (process_id == ThreadId::kInvisible) return std::nullopt;
+  ++*step_count_;
   OpenFiles files;
   std::error_code error;
   for (DirectoryIterator entry(GetThreadPath(process_id, "fd"), error);
        entry != DirectoryIterator(); entry.increment(error)) {
+    ++*step_count_;
     if (struct statx status{};
         statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
       const FileIdentity file{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};

@@ -2,7 +2,9 @@
 // stalled in a FLUSH, so they must not run on the event loop.
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -16,10 +18,14 @@ namespace wutong::fuse {
 // WorkerPool. Destruction closes duplicates of descriptors, which waits for writes to their files.
 class DescriptorScan {
  public:
+  // Increments `step_count` for each process and each descriptor that it inspects.
+  explicit DescriptorScan(std::shared_ptr<std::atomic<uint64_t>> step_count)
+      : step_count_(std::move(step_count)) {}
+
   // These two implement ProcessInspector::SelectFileUsers and FindFileWriters.
   std::vector<ThreadId> SelectUsers(const FileUsers& users,
                                     const std::vector<ThreadId>& candidate_ids);
-  static std::vector<FileWriter> FindWriters(const std::set<FileIdentity>& files);
+  std::vector<FileWriter> FindWriters(const std::set<FileIdentity>& files);
 
  private:
   struct Descriptor {
@@ -29,12 +35,13 @@ class DescriptorScan {
   using OpenFiles = std::map<FileIdentity, std::vector<Descriptor>>;
 
   // Both return nullopt if this process may not inspect the descriptors of `process_id`.
-  static std::optional<OpenFiles> ListOpenFiles(ThreadId process_id);
+  std::optional<OpenFiles> ListOpenFiles(ThreadId process_id);
   std::optional<std::vector<Descriptor>> FindDescriptors(ThreadId process_id, FileIdentity file);
   static bool HaveSameDescription(Descriptor first, Descriptor second);
   // Returns nullopt if the access mode matches, and no request can show the descriptor's handle.
   std::optional<bool> HasDescription(Descriptor descriptor, const FileUsers& users);
 
+  std::shared_ptr<std::atomic<uint64_t>> step_count_;
   std::map<ThreadId, std::optional<OpenFiles>> files_by_process_;
   std::vector<real_runtime::OwnedDescriptor> duplicates_;
 };
