@@ -41,11 +41,13 @@ def create_faulty_disk(root_directory: Path, index: int) -> FaultyDisk:
 
 
 def corrupt_files(machine: Machine, files: FileSizes) -> None:
-    machine.stop_node()
+    # The search takes seconds. A node that is down for backfill_delay_seconds loses its replicas.
     image = machine.disk_path.read_bytes()
-    for name, size in files.items():
-        pattern = generate_content(name, size)[64 * KIB:65 * KIB]
-        if (offset := image.find(pattern, DATA_OFFSET)) >= 0:
+    offsets = [image.find(generate_content(name, size)[64 * KIB:65 * KIB], DATA_OFFSET)
+               for name, size in files.items()]
+    machine.stop_node()
+    for offset in offsets:
+        if offset >= 0:
             overwrite_pages(machine.disk_path, offset)
     machine.start_node()
     machine.wait_for_health()
