@@ -266,6 +266,30 @@ def test_gateway_publishes_no_file_whose_change_a_lost_lock_has_failed(create_cl
             ] == ["idle"]
 
 
+@pytest.mark.parametrize("end_lock", [fence_node, crash_node])
+def test_gateway_cannot_change_journal_of_database_whose_lock_it_has_lost(create_cluster, end_lock):
+    """SQLite's next user would roll the database back to the pages in such a journal."""
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    peer = cluster.mounts[1]
+    for name in ("queue", "other"):
+        (peer / name).touch()
+    with imitate_ganesha(cluster.mounts[0]) as evaluate:
+        assert evaluate(LOCK_QUEUE) == "None"
+        end_lock(cluster)
+        assert evaluate("os.open('queue-journal', os.O_WRONLY | os.O_CREAT)") == "EIO"
+        for name in ("queue-journal", "queue-wal"):
+            (peer / name).write_bytes(b"peer")
+            for change in (f"os.write(os.open('{name}', os.O_WRONLY), b'work')",
+                           f"os.open('{name}', os.O_WRONLY | os.O_TRUNC)",
+                           f"os.truncate('{name}', 0)", f"os.unlink('{name}')"):
+                assert evaluate(change) == "EIO", change
+            assert (peer / name).read_bytes() == b"peer"
+        assert evaluate("os.stat('queue').st_size") == "0"  # After a crash, no name is cached.
+        assert evaluate("open('other-journal', 'wb', buffering=0).write(b'new')") == "3"
+        assert evaluate("locked.close()") in ("None", "EIO")
+        wait_until(lambda: evaluate("os.unlink('queue-journal')") == "None")
+
+
 @pytest.mark.xfail(reason="an NFS 3 READ names no lock", raises=AssertionError, strict=True)
 def test_gateway_cannot_read_file_under_lost_shared_lock(cluster):
     (cluster.mounts[1] / "queue").write_bytes(b"old")

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/names/lookup.h"
+#include "fs/sqlite_names.h"
 
 namespace wutong::fs {
 namespace {
@@ -27,8 +28,9 @@ bool HasSqliteLock(const Session& session, const CallStatus& call, InodeNumber n
 Task<bool> IsLockedBySqlite(Session& session, const CallStatus& call, InodeNumber number,
                             InodeNumber parent, std::string name) {
   if (HasSqliteLock(session, call, number)) co_return true;
-  if (parent == 0 || !(name.ends_with("-journal") || name.ends_with("-wal"))) co_return false;
-  name.resize(name.rfind('-'));
+  const std::optional<std::string_view> database_name = GetSqliteDatabaseName(name);
+  if (parent == 0 || !database_name) co_return false;
+  name.resize(database_name->size());
   const Result<Entry> database = co_await LookUpName(session, parent, name);
   co_return database&& HasSqliteLock(session, call, database->attributes.inode);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fs/sqlite_names.h"
 #include "fuse/handover/saved_state.h"
 
 namespace wutong::fuse {
@@ -9,6 +10,14 @@ namespace {
 
 constexpr Duration kRefreshInterval = 1s;
 constexpr size_t kMaxRelockerCount = 64;
+
+// Returns the name by which this node last reached `inode`, if it knows one.
+std::optional<std::string> FindLastName(const fs::FileSystem& file_system, fs::InodeNumber inode) {
+  const std::string path = file_system.DescribePath(inode);
+  const size_t separator = path.rfind('/');
+  if (separator == std::string::npos) return std::nullopt;
+  return path.substr(separator + 1);
+}
 
 }  // namespace
 
@@ -75,6 +84,24 @@ Task<> FormerHolders::RecordRefusedGatewayWrite(ThreadId thread_id, fs::InodeNum
   const std::optional<fs::HandleId> handle = lock->second.holders.handle;
   if (!handle || context_.file_system.CheckHandle(*handle)) co_return;
   std::ignore = co_await context_.file_system.Write({.handle = *handle, .offset = 0});
+}
+
+// The next user of the database would roll it back to the pages in that journal. Directories are
+// not compared, because a peer may have moved them.
+bool FormerHolders::IsForJournalOfLostLock(const Request& request) const {
+  if (gateway_inodes_.empty()) return false;
+  // A change is admitted while its inode is locked, so the name of that one is known.
+  const std::string name = request.changed_keys.empty()
+                               ? FindLastName(context_.file_system, request.inode).value_or("")
+                               : std::string(request.changed_keys.back().name);
+  const std::optional<std::string_view> database_name = fs::GetSqliteDatabaseName(name);
+  if (!database_name) return false;
+  const auto database = std::ranges::find_if(gateway_inodes_, [&](fs::InodeNumber inode) {
+    const std::optional<std::string> locked_name = FindLastName(context_.file_system, inode);
+    return !locked_name || *locked_name == *database_name;
+  });
+  return database != gateway_inodes_.end() &&
+         HasGatewayLostLock(request.call->thread_id, *database);
 }
 
 bool FormerHolders::IsKnownUnrelated(ThreadId thread_id) const {
