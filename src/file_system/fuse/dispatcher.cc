@@ -243,11 +243,17 @@ Task<> RequestDispatcher::RefreshContents(fs::InodeNumber inode, uint64_t size) 
 }
 
 Task<> RequestDispatcher::RunRefresh(fs::InodeNumber inode) {
-  const InodePointer record = context_.policy.inodes.FindRecord(FuseNodeId{inode});
-  if (context_.policy.nodes.HasPlacement(inode)) {
-    co_await working_directories_.LookUpDirectory(inode);
-  } else if (record) {
-    if (const auto attributes = co_await context_.file_system.GetAttributes(inode)) {
+  const bool is_looked_up = context_.policy.nodes.HasPlacement(inode);
+  if (is_looked_up) co_await working_directories_.LookUpDirectory(inode);
+  for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {
+    const InodePointer record = context_.policy.inodes.FindRecord(node);
+    if (!record || (!is_looked_up && NodeIdTable::IsAlias(node))) continue;
+    const Result<fs::Attributes> attributes = co_await context_.file_system.GetAttributes(inode);
+    if (!attributes) co_return;
+    // The walk has sent no LOOKUP, and so no new owner, if the kernel still had the entry.
+    const fs::InodeStatus& known = record->GetAttributes().status;
+    if (!is_looked_up || !record->mutex.IsIdle() || known.uid != attributes->status.uid ||
+        known.gid != attributes->status.gid) {
       std::ignore = co_await context_.cache.PrepareAttributes(record, *attributes,
                                                               ReplyKind::kGetAttributes, Call());
     }

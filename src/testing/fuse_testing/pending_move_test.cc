@@ -135,6 +135,26 @@ TEST(PendingMoveTest, OwnerChangeBesideRenameReturnsAfterRefresh) {
   EXPECT_TRUE(farm.WaitForCall(rename) && farm.WaitForCall(change));
 }
 
+// The expiry of the directory's entry needs its parent's lock, which a listing can hold.
+TEST(OwnerRefreshTest, KernelHasNewOwnerOfOpenDirectoryWhoseEntryIsStillCached) {
+  ScriptedFarm farm(SystemCall::kRename);
+  farm.GetKernel().DisableDelaysAndEvictions();
+  ModelProcess process(farm.GetKernel(), /*uid=*/0);
+  farm.Call(kPeer, &PathClient::MakeDirectory, "/a/shot");
+  const fs::InodeNumber inode = farm.Call(kPeer, &PathClient::GetAttributes, "/a/shot").inode;
+  farm.RunFor(2s);
+  ASSERT_TRUE(farm.RunTask(kMountedNode, farm.GetFileSystem(kMountedNode).Open(inode, {})));
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(farm.RunTask(kMountedNode, process.GetPathStatus("a/shot")));
+  }
+  const auto parent = farm.RunTask(kMountedNode, process.ResolvePath("a")).value();
+  const auto directory = farm.RunTask(kMountedNode, process.ResolvePath("a/shot")).value();
+  const Semaphore::Permit listing = farm.RunTask(kMountedNode, parent->inode->lock.Acquire());
+
+  ASSERT_TRUE(farm.RunTask(kPeer, farm.GetFileSystem(kPeer).SetAttributes(inode, {.uid = 1})));
+  EXPECT_EQ(directory->inode->attributes.uid, 1);
+}
+
 TEST(PendingMoveTest, EarlyReleaseOfFileBlocksTargetDirectory) {
   ScriptedFarm farm(SystemCall::kRename, {true, true}, /*node_count=*/6);
   ModelProcess renamer(farm.GetKernel(), /*uid=*/0);
