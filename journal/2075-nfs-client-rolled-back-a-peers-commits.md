@@ -13,6 +13,8 @@ and the next user found a hot journal and restored those pages.
 
 **Cost.** None without a lost lock of a gateway. With one, each change builds its path, and a database of the same name in another directory is refused too.
 
+**What failed.** The first version knew only a lock on the database. In WAL mode the exclusive lock is on `NAME-shm`, so the tester's COMMIT still succeeded without its row, in 4 of 4 runs.
+
 **Still open.** An NFS client whose lock guards any other file can change that file after the loss. 0.3.0 refused that.
 
 **Test.** `test_gateway_cannot_change_journal_of_database_whose_lock_it_has_lost` fails without it. The tester's script with Linux's NFS 3 and 4 clients now keeps all 12 databases, after a pause and after a crash.

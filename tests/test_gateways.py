@@ -290,6 +290,29 @@ def test_gateway_cannot_change_journal_of_database_whose_lock_it_has_lost(create
         wait_until(lambda: evaluate("os.unlink('queue-journal')") == "None")
 
 
+@pytest.mark.parametrize("end_lock", [fence_node, crash_node])
+def test_gateway_cannot_change_database_whose_wal_index_lock_it_has_lost(create_cluster, end_lock):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    for name in ("queue", "queue-wal", "queue-shm"):
+        (cluster.mounts[1] / name).touch()
+    with imitate_ganesha(cluster.mounts[0]) as evaluate:
+        assert evaluate(LOCK_QUEUE.replace("queue", "queue-shm")) == "None"
+        end_lock(cluster)
+        assert evaluate("os.stat('queue-shm').st_size") == "0"
+        for name in ("queue", "queue-wal"):
+            assert evaluate(f"os.write(os.open('{name}', os.O_WRONLY), b'work')") == "EIO"
+
+
+@pytest.mark.xfail(reason="a request names no client", raises=AssertionError, strict=True)
+def test_gateway_cannot_change_file_that_its_lost_lock_has_guarded(cluster):
+    for name in ("queue", "guarded"):
+        (cluster.mounts[1] / name).touch()
+    with imitate_ganesha(cluster.mounts[0]) as evaluate:
+        evaluate(LOCK_QUEUE)
+        fence_node(cluster)
+        assert evaluate("os.write(os.open('guarded', os.O_WRONLY), b'work')") == "EIO"
+
+
 @pytest.mark.xfail(reason="an NFS 3 READ names no lock", raises=AssertionError, strict=True)
 def test_gateway_cannot_read_file_under_lost_shared_lock(cluster):
     (cluster.mounts[1] / "queue").write_bytes(b"old")

@@ -63,6 +63,18 @@ def test_successful_close_confirms_saved_file(cluster, evaluate, interrupt):
     assert result == "EIO" or (result, path.read_bytes()) == ("None", bytes(60000))
 
 
+@pytest.mark.xfail(reason="`sync always` omits server-side copies", raises=AssertionError,
+                   strict=True)
+def test_successful_close_confirms_copy_within_share(cluster, start_client):
+    evaluate = start_client("smb").evaluate_expression
+    create_shared_file(cluster.mounts[1] / "source", bytes(100000))
+    evaluate("os.copy_file_range(os.open('source', os.O_RDONLY),"
+             " copy := os.open('copy', os.O_WRONLY | os.O_CREAT), 100000)")
+    crash_node(cluster)
+    assert (evaluate("os.close(copy)") == "EIO"
+            or (cluster.mounts[1] / "copy").read_bytes() == bytes(100000))
+
+
 def test_successful_close_confirms_final_size(cluster, evaluate):
     """cp ends a sparse file in this way."""
     path = cluster.mounts[1] / "scene"

@@ -86,22 +86,24 @@ Task<> FormerHolders::RecordRefusedGatewayWrite(ThreadId thread_id, fs::InodeNum
   std::ignore = co_await context_.file_system.Write({.handle = *handle, .offset = 0});
 }
 
-// The next user of the database would roll it back to the pages in that journal. Directories are
-// not compared, because a peer may have moved them.
-bool FormerHolders::IsForJournalOfLostLock(const Request& request) const {
+// The next user of the database would take the pages in its journal. Directories are not compared,
+// because a peer may have moved them.
+bool FormerHolders::IsForDatabaseOfLostLock(const Request& request) const {
   if (gateway_inodes_.empty()) return false;
   // A change is admitted while its inode is locked, so the name of that one is known.
   const std::string name = request.changed_keys.empty()
                                ? FindLastName(context_.file_system, request.inode).value_or("")
                                : std::string(request.changed_keys.back().name);
   const std::optional<std::string_view> database_name = fs::GetSqliteDatabaseName(name);
-  if (!database_name) return false;
-  const auto database = std::ranges::find_if(gateway_inodes_, [&](fs::InodeNumber inode) {
+  const std::string index_name = fmt::format("{}-shm", database_name.value_or(name));
+  const auto locked_inode = std::ranges::find_if(gateway_inodes_, [&](fs::InodeNumber inode) {
     const std::optional<std::string> locked_name = FindLastName(context_.file_system, inode);
-    return !locked_name || *locked_name == *database_name;
+    // In WAL mode, a writer locks only the index exclusively.
+    return locked_name == index_name ||
+           (database_name && (!locked_name || *locked_name == *database_name));
   });
-  return database != gateway_inodes_.end() &&
-         HasGatewayLostLock(request.call->thread_id, *database);
+  return locked_inode != gateway_inodes_.end() &&
+         HasGatewayLostLock(request.call->thread_id, *locked_inode);
 }
 
 bool FormerHolders::IsKnownUnrelated(ThreadId thread_id) const {

@@ -11,7 +11,7 @@ struct SavedLostLock;
 // A lock can guard any file, and nothing tells its holder that a fence or the end of the mount has
 // ended it. From then until it closes the locked file, that process and its descendants are former
 // holders, which must change nothing. A gateway is none, and must only not change the locked file
-// or its SQLite journal.
+// or its SQLite database.
 class FormerHolders {
  public:
   explicit FormerHolders(HandlerContext& context) : context_(context) {}
@@ -43,8 +43,8 @@ class FormerHolders {
   // If that is so, treats the thread's failed request like a failed write through that handle,
   // which can give the file lost writes.
   Task<> RecordRefusedGatewayWrite(ThreadId thread_id, fs::InodeNumber inode);
-  // Whether `request` is a gateway's, and names or changes the SQLite journal of such an inode.
-  bool IsForJournalOfLostLock(const Request& request) const;
+  // Whether `request` is a gateway's, and is for another file of such an inode's SQLite database.
+  bool IsForDatabaseOfLostLock(const Request& request) const;
   // A thread can become a former holder only when this increases.
   uint64_t GetLossCount() const { return loss_count_; }
   // Whether IsFormerHolder has returned false for the thread since the latest refresh.
