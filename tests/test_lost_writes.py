@@ -8,7 +8,6 @@ import shutil
 import signal
 import sqlite3
 import time
-from pathlib import Path
 
 import pytest
 
@@ -269,24 +268,6 @@ def test_peer_learns_of_write_that_fails_while_node_is_down(cluster):
     check_no_new_name(peer / "partial")
 
 
-@expect_wrong_errno("the watchdog fails the write without waiting for its report")
-def test_peer_cannot_rename_before_report_of_failed_write(cluster):
-    peer, _, mount = cluster.mounts
-    [reporter_pid] = [pid for pid in list_descendants(cluster.get_pid(2))
-                      if Path(f"/proc/{pid}/comm").read_text() == "wutong-exit\n"]
-    with RemoteInterpreter(mount / "partial", "wb") as writer:
-        assert writer.evaluate_expression("file.write(b'head') and os.fsync(file)") == "None"
-        cluster.kill_nodes(2)
-        wait_until(lambda: list_paths(peer) == {"/partial"})
-        os.kill(reporter_pid, signal.SIGSTOP)  # Extends the delay of the report.
-        try:
-            assert writer.evaluate_expression("file.write(b'tail')") == "ENOTCONN"
-            check_no_new_name(peer / "partial")
-        finally:
-            os.kill(reporter_pid, signal.SIGCONT)
-            cluster.start_node(2)
-
-
 @pytest.mark.parametrize("event", ["stop", "umount", "crash"])
 def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event):
     peer, _, mount = cluster.mounts
@@ -318,8 +299,6 @@ def test_job_that_outlives_its_mount_cannot_publish_its_new_file(cluster, event)
             run_wutong("mount", mount, "--config", cluster.get_config_path(2))
         else:
             cluster.stop_node(2)
-            if event == "crash":  # The watchdog's report is asynchronous.
-                wait_until(lambda: len(list_lost_paths(peer)) >= len(lost_names))
             cluster.start_node(2)
         assert writers["replaced"].evaluate_expression("file.write(b'tail')") == "ENOTCONN"
     for directory in (mount, peer):

@@ -81,6 +81,21 @@ Task<> WaitForFiles(cluster::ReportedFiles& files) {
   } while (!ReceiveFiles(files, /*waits=*/false));
 }
 
+// The watchdog holds the failing writes to these files until then.
+Task<> ConfirmLosses(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                     cluster::AwaitLossesRequest request) {
+  std::vector<fuse::FileReport> reports;
+  reports.reserve(request.lost_inodes.size());
+  for (const BlockNumber inode : request.lost_inodes) {
+    reports.push_back({.inode = inode, .has_lost_writes = 1});
+  }
+  if (!reports.empty() &&
+      co_await cluster::AwaitReportedLosses(rpc, std::move(controllers), std::move(request))) {
+    send(kFileSocketDescriptor, reports.data(), std::span(reports).size_bytes(),
+         MSG_NOSIGNAL | MSG_DONTWAIT);
+  }
+}
+
 }  // namespace
 
 Result<> RunExitReporter() {
@@ -107,7 +122,11 @@ Result<> RunExitReporter() {
   const auto map_storage = CreateFileMapStorage(GetMapDirectory(settings.data_directory));
   const auto send_reports = [&](rpc::RpcEndpoint& rpc) -> Task<> {
     const auto send_report = [&] {
-      return report(rpc, controllers, settings.process, reported_files);
+      std::vector<Task<>> tasks;
+      tasks.push_back(report(rpc, controllers, settings.process, reported_files));
+      tasks.push_back(
+          ConfirmLosses(rpc, controllers, {settings.process, reported_files.lost_inodes}));
+      return WhenAll(std::move(tasks));
     };
     // Only a call that starts after the relays are known searches for one.
     bool is_done =

@@ -1,6 +1,7 @@
 // A file whose accepted writes were dropped gets no new name, fails an fsync, and is listed.
 #include <fcntl.h>
 
+#include "cluster/controller/exit_reports.h"
 #include "sim/fault_test_fixture.h"
 #include "sim/restart_steps.h"
 
@@ -84,6 +85,18 @@ class LostWriteTest : public testing::Test {
     const Incarnation incarnation = farm_.GetMembership(kWriter).GetIncarnation();
     farm_.CrashNode(kWriter, 0s, files);
     farm_.WaitForRecovery(incarnation, kPeer);
+  }
+
+  cluster::ProcessToken GetWriterProcess() {
+    const cluster::Membership& membership = farm_.GetMembership(kWriter);
+    return membership.GetMap().incarnations.at(membership.GetIncarnation()).process;
+  }
+
+  // Does not end the lease of `process`.
+  Task<> ReportFile(cluster::ProcessToken process, fs::InodeNumber inode) {
+    return cluster::ReportCrashedFiles(farm_.GetNode(kPeer)->GetRpcEndpoint(),
+                                       farm_.GetControllerAddresses(), process,
+                                       {.lost_inodes = {inode}});
   }
 
   // Returns a handle of a file below "/staging". The peer has renamed a directory before.
@@ -334,6 +347,33 @@ TEST_F(LostWriteTest, CallThatWaitsForTheFenceSeesTheReportedLoss) {
   const auto link = farm_.StartCall(kOtherPeer, &PathClient::Link, kPath, "/link");
   EXPECT_EQ(SyncFile(kPeer), EIO);
   EXPECT_EQ(GetErrno(farm_.WaitForCall(link)), EIO);
+}
+
+TEST_F(LostWriteTest, ConfirmationOfReportWaitsForSlowPeer) {
+  farm_.Call(kPeer, &PathClient::WriteFile, kPath, "old");
+  const fs::InodeNumber inode = GetInode();
+  const cluster::ProcessToken process = GetWriterProcess();
+  CrashWriter({});
+  const auto await_loss = [&] {
+    return farm_.RunTask(
+        kPeer, cluster::AwaitReportedLosses(farm_.GetNode(kPeer)->GetRpcEndpoint(),
+                                            farm_.GetControllerAddresses(), {process, {inode}}));
+  };
+  EXPECT_FALSE(await_loss());
+
+  const size_t slow_peer = farm_.FindActiveController() == kOtherPeer ? kOtherPeer + 1 : kOtherPeer;
+  farm_.GetMachine(slow_peer).GetNetwork().SetExtraLatency(400ms);
+  farm_.GetMachine(kPeer).GetScope().Spawn(ReportFile(process, inode));
+  ASSERT_TRUE(await_loss());
+  const cluster::AwaitLossesRequest request{process, {inode}};
+  EXPECT_TRUE(request.IsContainedIn(farm_.GetMembership(slow_peer).GetMap()));
+}
+
+TEST_F(LostWriteTest, FenceAfterLeaseHasFilesOfEarlierReport) {
+  farm_.Call(kPeer, &PathClient::WriteFile, kPath, "old");
+  farm_.RunTask(kPeer, ReportFile(GetWriterProcess(), GetInode()));
+  farm_.KillAndRecover(kWriter, kPeer);
+  ExpectNoNewName(kPeer);
 }
 
 TEST_F(LostWriteTest, ReportedLossOutlastsItsReport) {

@@ -145,6 +145,7 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
   Serve(&ActiveController::HandleListFencedFootprints);
   Serve(&ActiveController::HandleSetWitnesses);
   Serve(&ActiveController::HandleListWitnesses);
+  Serve(&ActiveController::HandleAwaitLosses);
 }
 
 template <typename Request>
@@ -355,6 +356,8 @@ void ActiveController::Fence(Incarnation incarnation, FenceCause cause) {
   node.fence = {draft_.incarnations.at(incarnation).process, incarnation};
   FenceIncarnation(draft_, incarnation, disk_reports_);
   RecordFence(node, cause, draft_.tick);
+  // A report that could not end the lease may have preceded this fence.
+  if (cause == FenceCause::kLeaseExpiry) exits_.CopyFiles(draft_);
   detector_.RemoveIncarnation(incarnation);
   old_disk_incarnations_.erase(incarnation);
   leave_coordinator_.RemoveIncarnation(incarnation);
@@ -787,6 +790,25 @@ Task<Result<std::vector<FencedFootprint>>> ActiveController::HandleListFencedFoo
     rpc::CallHeader /*header*/, ListFencedFootprintsRequest request) {
   CO_TRY(CheckVerified());
   co_return footprints_.ListFencedFootprints(term_.GetMap(), request.group);
+}
+
+// Needs no check of the term: the epochs are committed, and a heartbeat is a fact about its sender.
+rpc::ResponseTask<AwaitLossesRequest> ActiveController::HandleAwaitLosses(
+    rpc::CallHeader /*header*/, AwaitLossesRequest request) {
+  const TimePoint deadline = loop_.GetTime() + AwaitLossesRequest::kMaxWait;
+  std::optional<Epoch> loss_epoch;
+  const auto has_losses = [&](const auto& entry) {
+    const auto& [id, node] = entry;
+    return node.incarnation == 0 ||
+           std::max(node.join_epoch, reports_.GetInstalledEpoch(id)) >= *loss_epoch;
+  };
+  for (; loop_.GetTime() < deadline; co_await round_committed_.WaitUntil(deadline)) {
+    const ClusterMap& map = term_.GetMap();
+    if (!loss_epoch && request.IsContainedIn(map)) loss_epoch = map.epoch;
+    if (loss_epoch && std::ranges::all_of(map.nodes, has_losses)) co_return rpc::EmptyResponse{};
+  }
+  co_return MakeError(ErrorCode::kTimeout, "not every node has the report of {} lost files",
+                      request.lost_inodes.size());
 }
 
 }  // namespace wutong::cluster

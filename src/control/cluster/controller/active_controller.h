@@ -64,6 +64,8 @@ class ActiveController {
                                                             SetWitnessesRequest request);
   rpc::ResponseTask<ListWitnessesRequest> HandleListWitnesses(rpc::CallHeader header,
                                                               ListWitnessesRequest request);
+  rpc::ResponseTask<AwaitLossesRequest> HandleAwaitLosses(rpc::CallHeader header,
+                                                          AwaitLossesRequest request);
   // Returns the id of the term.
   template <typename Request>
   Task<Result<uint64_t>> ApplyDeclaration(rpc::CallHeader header, Request request);

@@ -12,6 +12,9 @@
 
 namespace wutong::cluster {
 
+// While the map has room, ReportedFiles::lost_inodes can exceed its usual limit up to this count.
+inline constexpr size_t kMaxLostInodeCount = 2048;
+
 // Tells every controller that every thread of the process has exited, and that its machine's kernel
 // answers nothing from caches. If the report fails, the lease applies. One that has `files` is
 // repeated for a few seconds, and a further report can add more.
@@ -21,6 +24,24 @@ Task<> ReportProcessExit(rpc::RpcEndpoint& rpc, std::vector<Address> controllers
 // Reports only the `files` of a process whose kernel may still have caches.
 Task<> ReportCrashedFiles(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
                           ProcessToken process, ReportedFiles files);
+
+// The active controller answers once each live node has installed a map in which these reported
+// files have lost writes. It fails the call if that takes a few seconds.
+struct AwaitLossesRequest {
+  static constexpr rpc::MethodId kMethod = 14;
+  using Response = rpc::EmptyResponse;
+  static constexpr Duration kMaxWait = 5s;
+
+  bool IsContainedIn(const ClusterMap& map) const;
+
+  ProcessToken process = ProcessToken::kNone;
+  std::set<BlockNumber> lost_inodes;
+};
+
+// Returns true once a controller has answered `request`, or none accepts a connection, as after
+// the stop of a whole cluster. Returns false after a timeout.
+Task<bool> AwaitReportedLosses(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                               AwaitLossesRequest request);
 
 // The latest exits that were reported to this controller, whether or not it was active.
 class ExitReports {

@@ -136,6 +136,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request, LockHolders& holders)
                         : WriteThroughCache(request, *file, std::move(write), arguments.offset);
     size = CO_TRY(co_await task);
     if (is_synchronous) handles_.RecordConfirmedContents(file->inode);
+    handles_.MirrorNewFile(file->inode);
     file->record->RecordGrowth(arguments.offset + size);
     if (!request.status.is_abandoned) file->record->ExchangeFailedWriter(std::nullopt);
     RecordInodeChange(context_, request, file->inode, request.node);

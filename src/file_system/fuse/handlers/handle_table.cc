@@ -118,9 +118,12 @@ void HandleTable::MirrorFlushState(fs::InodeNumber inode) {
 }
 
 void HandleTable::RecordEmptyFile(fs::InodeNumber inode) {
-  if (writers_.HasFile(inode) && new_inodes_.insert(inode).second) {
-    context_.state.crash_state.new_files.StoreRecord({inode});
-  }
+  if (writers_.HasFile(inode)) new_inodes_.insert(inode);
+  MirrorNewFile(inode);
+}
+
+void HandleTable::MirrorNewFile(fs::InodeNumber inode) {
+  if (IsNewFile(inode)) context_.state.crash_state.new_files.StoreRecord({inode});
 }
 
 void HandleTable::RecordConfirmedContents(fs::InodeNumber inode) {

@@ -76,6 +76,8 @@ class HandleTable {
   // Call these before the reply.
   void RecordEmptyFile(fs::InodeNumber inode);
   void RecordConfirmedContents(fs::InodeNumber inode);
+  // Call it after a write. A peer's request for X hides a new file from the watchdog until then.
+  void MirrorNewFile(fs::InodeNumber inode);
 
   void ReportWriteFailure(std::string_view operation, fs::InodeNumber inode, const Error& error);
 

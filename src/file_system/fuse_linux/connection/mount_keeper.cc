@@ -4,11 +4,11 @@
 #include <sys/socket.h>
 
 #include <csignal>
+#include <thread>
 
-#include "cluster/map/fence_record.h"
+#include "cluster/controller/exit_reports.h"
 #include "fuse/handover/crash_recovery.h"
 #include "fuse/handover/request_drain.h"
-#include "fuse_linux/connection/exit_confirmation.h"
 #include "fuse_linux/connection/keeper_protocol.h"
 #include "fuse_linux/connection/page_dropper.h"
 #include "fuse_linux/connection/worker_pool.h"
@@ -32,6 +32,9 @@ constexpr int kWrittenFillCheckCount = 20;
 constexpr int kAnyFillCheckCount = 200;  // Well after kMountScanTimeout.
 // A scan of /proc can wait for a process that waits for the mount.
 constexpr Duration kMountScanTimeout = 1s;
+// Exceeds a lease, because a confirmation waits for the fence of a silent peer.
+constexpr Duration kConfirmationTimeout = 5s;
+constexpr Duration kConfirmationPollInterval = 10ms;
 // The request itself may cause the crashes.
 constexpr uint32_t kMaxCrashCount = 2;
 
@@ -83,11 +86,6 @@ struct PageDrop {
   std::atomic<bool> is_replaced = false;
 };
 
-// The reporter may have exited, or may read only after the pages have been dropped.
-void SendReports(int file_socket, std::span<const FileReport> reports) {
-  send(file_socket, reports.data(), reports.size_bytes(), MSG_NOSIGNAL | MSG_DONTWAIT);
-}
-
 }  // namespace
 
 MountKeeper::MountKeeper(const CrashMemory& memory, CrashSettings settings, pid_t node_pid,
@@ -123,19 +121,54 @@ void MountKeeper::AddRecordedRequest(const RequestRecord& record) {
 }
 
 void MountKeeper::RecordLoss(fs::InodeNumber inode) {
-  if (lost_inodes_.insert(inode).second &&
-      lost_inodes_.size() <= cluster::ReportedFiles::kMaxInodeCount) {
-    SendReports(descriptors_.file_socket, {{{.inode = inode, .has_lost_writes = 1}}});
+  if (!lost_inodes_.insert(inode).second) return;
+  unconfirmed_losses_[inode] = Clock::now() + kConfirmationTimeout;
+  if (lost_inodes_.size() <= cluster::kMaxLostInodeCount) {
+    unsent_reports_.push_back({.inode = inode, .has_lost_writes = 1});
+    SendReports();
   }
 }
 
-void MountKeeper::ReportUnusedMarks() const {
-  std::vector<FileReport> reports;
-  for (const FlushedFileRecord& file : memory_.unused_marks.ListRecords()) {
-    if (reports.size() == cluster::ReportedFiles::kMaxInodeCount) break;
-    if (!lost_inodes_.contains(file.key)) reports.push_back({.inode = file.key});
+// The reporter may have exited, or may read only after the pages have been dropped. The socket
+// takes a few hundred messages, and does not split one of this size.
+void MountKeeper::SendReports() {
+  constexpr size_t kMaxReportCount = 1024;
+  while (!unsent_reports_.empty()) {
+    const size_t count = std::min(unsent_reports_.size(), kMaxReportCount);
+    const auto reports = std::span(unsent_reports_).last(count);
+    if (send(descriptors_.file_socket, reports.data(), reports.size_bytes(),
+             MSG_NOSIGNAL | MSG_DONTWAIT) < 0) {
+      return;
+    }
+    unsent_reports_.resize(unsent_reports_.size() - count);
   }
-  SendReports(descriptors_.file_socket, reports);
+}
+
+void MountKeeper::FailHeldWrites() {
+  SendReports();
+  FileReport report;
+  ssize_t size = 0;
+  while ((size = recv(descriptors_.file_socket, &report, sizeof(report), MSG_DONTWAIT)) > 0) {
+    unconfirmed_losses_.erase(report.inode);
+  }
+  if (size == 0) unconfirmed_losses_.clear();  // The reporter has exited.
+  std::erase_if(unconfirmed_losses_,
+                [now = Clock::now()](const auto& loss) { return now >= loss.second; });
+  std::erase_if(requests_, [this](const HeldRequest& request) {
+    const fuse_in_header& header = request.message.header;
+    if (header.opcode != FUSE_WRITE || unconfirmed_losses_.contains(header.nodeid)) return false;
+    AnswerRequest(request.message, ENOTCONN);
+    return true;
+  });
+}
+
+void MountKeeper::ReportUnusedMarks() {
+  const size_t max_count = unsent_reports_.size() + cluster::ReportedFiles::kMaxInodeCount;
+  for (const FlushedFileRecord& file : memory_.unused_marks.ListRecords()) {
+    if (unsent_reports_.size() == max_count) break;
+    if (!lost_inodes_.contains(file.key)) unsent_reports_.push_back({.inode = file.key});
+  }
+  SendReports();
 }
 
 void MountKeeper::ReportNewFiles() {
@@ -150,6 +183,12 @@ void MountKeeper::ReportNewFiles() {
         !IsGateway(file.opener_process_id)) {
       RecordLoss(file.inode);
     }
+  }
+  const TimePoint deadline = Clock::now() + kConfirmationTimeout;
+  while (are_pages_dropped_ && !unconfirmed_losses_.empty() && Clock::now() < deadline) {
+    std::this_thread::sleep_for(kConfirmationPollInterval);
+    ReadRequests();
+    FailHeldWrites();
   }
 }
 
@@ -187,7 +226,11 @@ int MountKeeper::ChooseErrno(const DeviceMessage& message) const {
   const fuse_in_header& header = message.header;
   if (!NeedsReply(header.opcode) || IsRelease(header.opcode)) return 0;
   if (header.nodeid >= kFirstSentinelNode) return EIO;  // A later syncfs(2) reports it.
-  if (header.opcode == FUSE_WRITE) return ENOTCONN;
+  // Its job may go on to have a peer publish the file. But no report precedes the drop of pages,
+  // which the caller's locks could block. The next process stores the loss before it fails a write.
+  if (header.opcode == FUSE_WRITE) {
+    return are_pages_dropped_ && unconfirmed_losses_.contains(header.nodeid) ? 0 : ENOTCONN;
+  }
   // It would fail later, and its caller holds the inode's lock, for which a worker may wait.
   if (header.opcode == FUSE_FSYNC &&
       IsFailedWriter(message.GetArguments().ReadStruct<fuse_fsync_in>().fh, header.nodeid)) {
@@ -360,7 +403,10 @@ bool MountKeeper::WaitForInput(int fd, TimePoint deadline) {
   std::array<pollfd, 2> events = {
       {{.fd = fd, .events = POLLIN}, {.fd = descriptors_.node_device, .events = POLLIN}}};
   do {
-    const int64_t timeout_ms = std::clamp<int64_t>((deadline - Clock::now()) / 1ms + 1, 0, INT_MAX);
+    if (!unconfirmed_losses_.empty()) FailHeldWrites();
+    const int64_t timeout_ms = std::clamp<int64_t>(
+        (deadline - Clock::now()) / 1ms + 1, 0,
+        unconfirmed_losses_.empty() ? INT_MAX : kConfirmationPollInterval / 1ms);
     if (poll(events.data(), events.size(), static_cast<int>(timeout_ms)) <= 0) continue;
     if ((events[1].revents & POLLERR) != 0) return false;
     if (events[0].revents != 0) return true;

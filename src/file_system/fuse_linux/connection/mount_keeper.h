@@ -5,6 +5,7 @@
 #include "fuse/handover/crash_recovery.h"
 #include "fuse_linux/connection/crash_state_file.h"
 #include "fuse_linux/connection/device.h"
+#include "fuse_linux/connection/exit_confirmation.h"
 
 namespace wutong::fuse {
 
@@ -33,10 +34,11 @@ class MountKeeper {
   // Drops each page of `nodes` that has data. The others stay locked until their READ is answered.
   bool DropPages(std::vector<FuseNodeId> nodes);
   // Call it after DropPages. The files with lost writes are reported as they become known.
-  void ReportUnusedMarks() const;
+  void ReportUnusedMarks();
   // Succeeds once the next process has the connection.
   bool WaitForSuccessor();
-  // The mount is about to end. Reports the losses that HandleTable::IsNewFile describes.
+  // The mount is about to end. Reports the losses that HandleTable::IsNewFile describes, and
+  // waits for a bounded time until the peers have them.
   void ReportNewFiles();
   // Fails the held and the queued requests with ENOTCONN.
   void FailRequests();
@@ -49,6 +51,9 @@ class MountKeeper {
 
   void AddRecordedRequest(const RequestRecord& record);
   void RecordLoss(fs::InodeNumber inode);
+  void SendReports();
+  // Fails the held writes to each file whose loss the reporter has confirmed, or not in time.
+  void FailHeldWrites();
   // Answers or holds it.
   void AddRequest(HeldRequest request);
   // Whether the `handle` of a request on `inode` could write, and fails in the next process.
@@ -82,6 +87,9 @@ class MountKeeper {
   std::set<fs::HandleId> diagnostic_log_handles_;
   const std::set<fs::InodeNumber> resumable_inodes_ = ListResumableFiles(memory_);
   std::set<fs::InodeNumber> lost_inodes_;  // A write to each has been refused or dropped.
+  std::vector<FileReport> unsent_reports_;
+  // The lost inodes that a peer could still rename, each with the deadline of its confirmation.
+  std::map<fs::InodeNumber, TimePoint> unconfirmed_losses_;
   std::set<std::pair<fs::HandleId, uint64_t>> closers_;  // The `fh` and `lock_owner` of each FLUSH.
   std::set<uint64_t> unanswered_uniques_;                // Of the requests that the node has read.
   std::vector<HeldRequest> requests_;                    // In the order of their arrival.
