@@ -38,6 +38,7 @@ class RequestDispatcher final : public fs::KernelCache {
   std::vector<FuseNodeId> ListMappedFiles();
   // Whether a file is open for writing, or one is being opened or released.
   bool HasWriters() const { return handle_change_count_ > 0 || handles_.HasWriters(); }
+  const std::set<fs::InodeNumber>& GetUnmarkedFiles() const { return handles_.GetUnmarkedFiles(); }
   bool HasUnansweredFlush() const {
     return std::ranges::any_of(unanswered_requests_, [](const Request& request) {
       return request.header.opcode == FUSE_FLUSH;

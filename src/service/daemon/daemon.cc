@@ -19,6 +19,7 @@
 #include "daemon/heap.h"
 #include "daemon/node_keys.h"
 #include "daemon/restarter.h"
+#include "daemon/unstored_losses.h"
 #include "daemon/upgrade_barrier.h"
 #include "host/pause_detector.h"
 #include "real_runtime/bulk_pool.h"
@@ -333,6 +334,9 @@ Result<bool> RunNode(config::NodeConfig config, const host::Path& config_path,
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.
   NodeMount mount(loop, *node, config, exit_reporter, keys->GetCredentials().cluster_id);
+  const UnstoredLosses unstored_losses{node->GetFileSystem(), config.runtime_directory,
+                                       keys->GetCredentials().cluster_id};
+  unstored_losses.LoadFile();
   if (saved && saved->mount) {
     node->GetFileSystem().RestoreFiles(std::move(saved->files));
     TRY(mount.ContinueMount(*saved->mount));
@@ -351,6 +355,7 @@ Result<bool> RunNode(config::NodeConfig config, const host::Path& config_path,
       TRY(AdminServer::Start(loop, config.runtime_directory, std::move(commands)));
   TaskScope background_scope(loop);
   background_scope.Spawn(TrimHeapWhenIdle());
+  background_scope.Spawn(unstored_losses.RemoveFileOnceStored());
   if (resources.etcd) background_scope.Spawn(RemoveDemotedMembers(*node, *resources.etcd));
   sd_notify(/*unset_environment=*/0, "READY=1");
   const Result<bool> are_writes_saved =
@@ -368,7 +373,14 @@ Result<bool> RunNode(config::NodeConfig config, const host::Path& config_path,
     SetStopSignalsBlocked(true);
     handover = {std::filesystem::read_symlink("/proc/self/exe"), config_path};
   }
-  if (!handover) return are_writes_saved;
+  if (!handover) {
+    mount.Disconnect();
+    // After a failure, the node may return under a new id, which has had no fence.
+    unstored_losses.SaveFile(
+        mount.ListUnmarkedFiles(),
+        are_writes_saved ? std::nullopt : std::optional(node->GetHistoryPosition().tick));
+    return are_writes_saved;
+  }
   exit_reporter.StopChild();
   return true;
 }

@@ -256,6 +256,12 @@ Task<> NodeMount::DisconnectAfterReleases(Duration timeout) {
   }
 }
 
+std::set<fs::InodeNumber> NodeMount::ListUnmarkedFiles() const {
+  std::set<fs::InodeNumber> inodes;
+  for (const auto& mount : mounts_) inodes.merge(mount->ListUnmarkedFiles());
+  return inodes;
+}
+
 Result<> NodeMount::Unmount() {
   TRY(CheckNotRestarting());
   Disconnect();

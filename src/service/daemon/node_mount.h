@@ -65,6 +65,8 @@ class NodeMount {
   Result<> Unmount();
   bool IsRestoringViews() const { return !mounts_.empty() && mounts_.back()->IsRestoringViews(); }
   bool IsUpdatingCaches() const { return !mounts_.empty() && mounts_.back()->IsUpdatingCaches(); }
+  // Calls Mount::ListUnmarkedFiles of each mount of this process.
+  std::set<fs::InodeNumber> ListUnmarkedFiles() const;
   // Accumulated over all mounts of this process.
   const std::shared_ptr<fuse::RequestStatistics>& GetStatistics() const { return statistics_; }
 

@@ -14,6 +14,12 @@ void HandleTable::CloseAllHandles(TaskScope& scope) {
     // A gateway keeps complete files open, and its clients repeat the writes that fail.
     const bool is_unfinished = file.mode.is_writable && IsNewFile(file.inode) &&
                                !context_.processes.IsGateway(file.opener_process_id);
+    // Only the watchdog's table omits the files that a peer may have rewritten.
+    CrashState& crash_state = context_.state.crash_state;
+    if (is_unfinished && !file.is_closing &&
+        (!crash_state.memory || crash_state.new_files.FindRecord(file.inode) != nullptr)) {
+      unmarked_inodes_.insert(file.inode);
+    }
     closes.push_back(CloseHandle(
         handle, is_unfinished ? fs::CloseKind::kDisconnected : fs::CloseKind::kInterrupted));
   }
@@ -209,6 +215,7 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
     if (!result) ReportWriteFailure("close", inode, result.error());
   }
   co_await context_.file_system.Close(handle, *kind);
+  if (kind == fs::CloseKind::kDisconnected) unmarked_inodes_.erase(inode);
   writers_.RemoveHandle(inode, handle);
   if (!writers_.HasFile(inode)) RecordConfirmedContents(inode);
   MirrorFlushState(inode);

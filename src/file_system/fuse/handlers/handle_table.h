@@ -78,6 +78,8 @@ class HandleTable {
   void RecordConfirmedContents(fs::InodeNumber inode);
   // Call it after a write. A peer's request for X hides a new file from the watchdog until then.
   void MirrorNewFile(fs::InodeNumber inode);
+  // The new files to which CloseAllHandles has yet to give lost writes.
+  const std::set<fs::InodeNumber>& GetUnmarkedFiles() const { return unmarked_inodes_; }
 
   void ReportWriteFailure(std::string_view operation, fs::InodeNumber inode, const Error& error);
 
@@ -88,6 +90,7 @@ class HandleTable {
   SharedTable<HandleRecord>& records_ = context_.state.crash_state.handles;
   std::set<std::pair<fs::InodeNumber, fs::HandleId>> lockers_;  // Of RecordLock.
   std::set<fs::InodeNumber> new_inodes_;
+  std::set<fs::InodeNumber> unmarked_inodes_;
   std::map<fs::HandleId, OpenFile>& files_ = context_.state.open_files;
   FileWriters writers_{context_.loop, context_.file_system, context_.processes};
   int64_t& failed_write_count_ = context_.loop.GetMetrics().GetValue("fuse_failed_writes_total");

@@ -120,6 +120,7 @@ class MountHandlers final : public MessageHandlers {
     is_updating_caches_ = false;
   }
   bool IsUpdatingCaches() const { return is_updating_caches_; }
+  std::set<fs::InodeNumber> ListUnmarkedFiles() const { return dispatcher_.GetUnmarkedFiles(); }
   // close(2) returns after its FLUSH, and the kernel queues the RELEASE once the caller has run.
   Task<> WaitForReleases() {
     if (!dispatcher_.HasWriters()) co_return;
@@ -262,6 +263,9 @@ class FuseMount final : public Mount {
   }
 
   bool IsUpdatingCaches() const override { return IsMounted() && handlers_.IsUpdatingCaches(); }
+  std::set<fs::InodeNumber> ListUnmarkedFiles() const override {
+    return handlers_.ListUnmarkedFiles();
+  }
   std::optional<uint32_t> GetHandleGeneration() const override {
     return parts_.connection->GetState().handle_generation.GetValue();
   }

@@ -67,6 +67,8 @@ class Mount {
   // Holds each later close(2) until Disconnect, which must follow. Returns when the handles of the
   // successful ones have been released, so that Disconnect does not count them as interrupted.
   virtual Task<> WaitForReleases() = 0;
+  // After Disconnect: the new files whose lost writes the file system has not stored yet.
+  virtual std::set<fs::InodeNumber> ListUnmarkedFiles() const = 0;
   // False after Disconnect or an external unmount.
   virtual bool IsMounted() const = 0;
   // Whether some mount namespace may still see the dead mount; see
