@@ -13,3 +13,8 @@ It found a relay after 0.2 to 1.8 s, learned of its fence, and rightly dropped i
 | After | 20 | 0 | 0 |
 
 **What failed.** Whole runs had passed ever since relays were added, so a passing run said little. No test that cuts a link was reread for its premise at that time.
+
+## A second race, found by repeated runs
+
+`control_power_loss_with_learner_never_recovers` wrote as soon as the mount table had the mount point. A starting node first covers that with a mount that gives `ENOTCONN`, so the write failed if the start took over 4 s.
+It failed once under overload, and 2 of 2 times without the script's pauses between the starts. `measure_write` now also waits for that process's log line, within the same 20 s; 6 of 6 such runs pass. It no longer discards the error message.

@@ -14,6 +14,7 @@ and the next user found a hot journal and restored those pages.
 **Cost.** None without a lost lock of a gateway. With one, each change builds its path, and a database of the same name in another directory is refused too.
 
 **What failed.** The first version knew only a lock on the database. In WAL mode the exclusive lock is on `NAME-shm`, so the tester's COMMIT still succeeded without its row, in 4 of 4 runs.
+A client could also still `rename` a new version onto the locked file. The same comparison now refuses that.
 
 **Still open.** An NFS client whose lock guards any other file can change that file after the loss. 0.3.0 refused that.
 

@@ -303,6 +303,21 @@ def test_gateway_cannot_change_database_whose_wal_index_lock_it_has_lost(create_
             assert evaluate(f"os.write(os.open('{name}', os.O_WRONLY), b'work')") == "EIO"
 
 
+@pytest.mark.parametrize("end_lock", [fence_node, crash_node])
+def test_gateway_cannot_replace_file_whose_lock_it_has_lost(create_cluster, end_lock):
+    cluster = create_cluster(settings={"crash_timeout_seconds": 600})
+    peer = cluster.mounts[1]
+    for name in ("queue", "update"):
+        (peer / name).touch()
+    with imitate_ganesha(cluster.mounts[0]) as evaluate:
+        assert evaluate(LOCK_QUEUE) == "None"
+        end_lock(cluster)
+        (peer / "queue").write_bytes(b"peer")
+        assert evaluate("os.rename('update', 'queue')") == "EIO"
+        assert evaluate("os.rename('update', 'other')") == "None"
+    assert (peer / "queue").read_bytes() == b"peer"
+
+
 @pytest.mark.xfail(reason="a request names no client", raises=AssertionError, strict=True)
 def test_gateway_cannot_change_file_that_its_lost_lock_has_guarded(cluster):
     for name in ("queue", "guarded"):

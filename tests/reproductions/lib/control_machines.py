@@ -76,6 +76,7 @@ class MachineCluster(NamespaceCluster):
     def __init__(self, directory, node_count, settings=None):
         super().__init__(directory, node_count, "512M", DEFAULT_SETTINGS | (settings or {}))
         self.processes = []
+        self._launch_log_sizes = {}
         self.cleanup = contextlib.ExitStack()  # Runs after the nodes have exited.
 
     def start_process(self, command, **options):
@@ -84,6 +85,7 @@ class MachineCluster(NamespaceCluster):
 
     def launch_node(self, index):
         """Starts the node without waiting until it has joined."""
+        self._launch_log_sizes[index] = len(self.read_log(index))
         self.start_process(
             [
                 "nsenter",
@@ -165,14 +167,19 @@ class MachineCluster(NamespaceCluster):
     def list_warning_codes(self, index):
         return [warning["code"] for warning in self.get_status(index)["warnings"]]
 
+    def is_mount_served(self, index):
+        """A starting node first covers its mount point with a mount that gives ENOTCONN."""
+        log = self.read_log(index)[self._launch_log_sizes.get(index, 0):]
+        return f" {self.mounts[index]} " in read_mount_table() and (
+            "mounted at" in log or "continuing the mount" in log
+        )
+
     def measure_write(self, index, timeout):
         """Returns the duration of a mkdir, write and close, or None after `timeout`."""
-        wait_until(lambda: f" {self.mounts[index]} " in read_mount_table(), 20)
+        wait_until(lambda: self.is_mount_served(index), 20)
         start_time = time.monotonic()
         path = self.mounts[index] / f"probe{time.monotonic_ns()}"
-        process = self.start_process(
-            ["sh", "-c", 'mkdir "$0" && echo frame > "$0/file"', path], stderr=subprocess.DEVNULL
-        )
+        process = self.start_process(["sh", "-c", 'mkdir "$0" && echo frame > "$0/file"', path])
         try:
             assert process.wait(timeout) == 0, f"the write on node{index} failed"
         except subprocess.TimeoutExpired:

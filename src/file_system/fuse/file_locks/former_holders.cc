@@ -86,9 +86,9 @@ Task<> FormerHolders::RecordRefusedGatewayWrite(ThreadId thread_id, fs::InodeNum
   std::ignore = co_await context_.file_system.Write({.handle = *handle, .offset = 0});
 }
 
-// The next user of the database would take the pages in its journal. Directories are not compared,
+// The next user of a database would take the pages in its journal. Directories are not compared,
 // because a peer may have moved them.
-bool FormerHolders::IsForDatabaseOfLostLock(const Request& request) const {
+bool FormerHolders::NamesFileOfLostLock(const Request& request) const {
   if (gateway_inodes_.empty()) return false;
   // A change is admitted while its inode is locked, so the name of that one is known.
   const std::string name = request.changed_keys.empty()
@@ -96,8 +96,10 @@ bool FormerHolders::IsForDatabaseOfLostLock(const Request& request) const {
                                : std::string(request.changed_keys.back().name);
   const std::optional<std::string_view> database_name = fs::GetSqliteDatabaseName(name);
   const std::string index_name = fmt::format("{}-shm", database_name.value_or(name));
+  const bool is_rename_target = request.changed_keys.size() == 2;
   const auto locked_inode = std::ranges::find_if(gateway_inodes_, [&](fs::InodeNumber inode) {
     const std::optional<std::string> locked_name = FindLastName(context_.file_system, inode);
+    if (is_rename_target && locked_name == name) return true;
     // In WAL mode, a writer locks only the index exclusively.
     return locked_name == index_name ||
            (database_name && (!locked_name || *locked_name == *database_name));

@@ -43,8 +43,9 @@ class FormerHolders {
   // If that is so, treats the thread's failed request like a failed write through that handle,
   // which can give the file lost writes.
   Task<> RecordRefusedGatewayWrite(ThreadId thread_id, fs::InodeNumber inode);
-  // Whether `request` is a gateway's, and is for another file of such an inode's SQLite database.
-  bool IsForDatabaseOfLostLock(const Request& request) const;
+  // Whether `request` is a gateway's, and replaces such an inode or is for another file of its
+  // SQLite database.
+  bool NamesFileOfLostLock(const Request& request) const;
   // A thread can become a former holder only when this increases.
   uint64_t GetLossCount() const { return loss_count_; }
   // Whether IsFormerHolder has returned false for the thread since the latest refresh.

@@ -49,7 +49,7 @@ bool RequestAdmission::NeedsHolderCheck() const {
 
 // An NFS 3 request names no lock, so a gateway does not use the descriptor that has lost it.
 bool RequestAdmission::BypassesLostLock() const {
-  if (holders_.IsForDatabaseOfLostLock(request_)) return true;
+  if (holders_.NamesFileOfLostLock(request_)) return true;
   return (handle_ || request_.header.opcode == FUSE_SETATTR) &&
          holders_.HasGatewayLostLock(request_.call->thread_id, request_.inode);
 }
