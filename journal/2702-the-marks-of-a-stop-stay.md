@@ -13,3 +13,4 @@ An empty lock file or a flushed log then blocks the renames of the directories a
 
 So the rule stays. The only exact design keeps the old connection until its last writer has closed ([entry 2366](2366-losses-that-stay-unreported.md)), and was not built.
 `test_stop_leaves_directory_of_open_empty_lock_file_usable` shows the cost.
+An independent, model-run test showed another: a later job's `RotatingFileHandler` cannot rename such a log, and dropped 45 of 50 records, with errors only on its standard error.

@@ -11,6 +11,9 @@ The starting process's own join looked like such a run. In all six logs, the kil
 The join was committed after this process started, and so after each such deletion. A member that has applied the join has applied those too, and its record is read afterwards.
 So the local read proves the same. The checksum must still match, every member that answers must have the record, and they must make a majority with this one. A crashed member has no record, and gains nothing.
 
+An independent, model-run review found one gap in that argument: the join and the record are read in separate calls, possibly from different members. The rule is still safe, because a majority without this member has committed the join,
+so each quorum that it can form has a log with all earlier commits. In nine restores on real nodes, the restored member never started with its data.
+
 | Other option | Why not |
 | --- | --- |
 | Delay the join until the member has started | Each restart of a controller would stall its mount for longer, and a member that cannot start would need a timeout. |
