@@ -37,16 +37,6 @@ ThreadState ReadThreadStateOrExit(ThreadId thread_id) {
   return has_exited ? ThreadState{.has_exited = true} : ReadThreadState(thread_id);
 }
 
-// Completes when `step_count` has not changed for kDescriptorScanTimeout.
-Task<> WaitForStall(std::shared_ptr<const std::atomic<uint64_t>> step_count) {
-  constexpr Duration kPollInterval = 100ms;
-  for (Duration stall_time = 0ns; stall_time < kDescriptorScanTimeout;) {
-    const uint64_t previous_count = *step_count;
-    co_await Sleep(kPollInterval);
-    stall_time = *step_count == previous_count ? stall_time + kPollInterval : 0ns;
-  }
-}
-
 // Returns `fallback` only if the scan stalls. A scan of all processes of a busy machine is slow.
 template <typename T, typename Function>
 Task<T> RunScan(WorkerPool& workers, T fallback, Function function) {
@@ -92,6 +82,15 @@ Task<CallKind> ReadBlockedCall(WorkerPool& workers, Function read_call, ThreadId
 }
 
 }  // namespace
+
+Task<> WaitForStall(std::shared_ptr<const std::atomic<uint64_t>> step_count) {
+  constexpr Duration kPollInterval = 100ms;
+  for (Duration stall_time = 0ns; stall_time < kDescriptorScanTimeout;) {
+    const uint64_t previous_count = *step_count;
+    co_await Sleep(kPollInterval);
+    stall_time = *step_count == previous_count ? stall_time + kPollInterval : 0ns;
+  }
+}
 
 LinuxProcessInspector::LinuxProcessInspector(WorkerPool& workers, std::string mount_device,
                                              bool supports_direct_mappings)

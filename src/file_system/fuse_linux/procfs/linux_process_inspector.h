@@ -1,9 +1,15 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "fuse/process_inspector.h"
 #include "fuse_linux/connection/worker_pool.h"
 
 namespace wutong::fuse {
+
+// Completes when `step_count` has not changed for kDescriptorScanTimeout.
+Task<> WaitForStall(std::shared_ptr<const std::atomic<uint64_t>> step_count);
 
 // Inspects the processes of a real machine.
 class LinuxProcessInspector final : public ProcessInspector {
