@@ -1,11 +1,13 @@
 """`wutong node stop` and `restart` keep every group and the majority while other nodes run."""
 
+import fcntl
 import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
+from posix_support import get_errno
 from remote_interpreter import RemoteInterpreter
 
 CONTROLLER_COUNT = 3
@@ -24,11 +26,19 @@ def try_stop(cluster, index, *options):
                       check=False)
 
 
+def is_pid_file_locked(cluster, index):
+    with open(cluster.get_node_directory(index) / "pid") as file:
+        return get_errno(fcntl.lockf, file, fcntl.LOCK_SH | fcntl.LOCK_NB) != 0
+
+
 def stop_concurrently(cluster, indexes):
+    assert all(is_pid_file_locked(cluster, index) for index in indexes)
     with ThreadPoolExecutor(len(indexes)) as executor:
         results = list(executor.map(lambda index: try_stop(cluster, index), indexes))
     assert [result.returncode for result in results] == [0] * len(indexes), results
-    assert not any(map(cluster.is_node_running, indexes))
+    # The command waits for that lock, whose release is the node's last step before its exit.
+    assert not any(is_pid_file_locked(cluster, index) for index in indexes)
+    wait_until(lambda: not any(map(cluster.is_node_running, indexes)))
 
 
 def test_second_stop_copies_last_replicas(create_cluster):
