@@ -14,6 +14,9 @@ One run confirmed that a peer's rerun stays usable then. No test does, because n
 
 **Cost.** One failed `open` and `unlink` at each start.
 
-**Still open.** A peer can rename the file until the node has started again. A crash of that next process before it has joined drops the list if the mount continues.
+**Still open.** A peer can rename the file until the node has started again. A peer's rerun is marked too if it fell into an earlier fence, which ends the lock without a request, or if it followed the stop without `O_TRUNC`.
+
+**What failed.** An independent, model-run test found two bugs in the first version. The filter for a peer's rerun read the watchdog's table after the mount had cleared it, so a plain shutdown marked complete frames; the handle table now has its own set.
+And a crash of the next process replaced the loaded losses with its own; they are now merged. `test_stop_without_quorum_marks_no_rerun_*` covers both.
 
 A file that release 0.3.0 has opened gets no mark either, because that release does not record which files are new. Counting all its written files would mark each appended log and database, so that was not built.

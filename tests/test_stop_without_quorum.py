@@ -50,6 +50,24 @@ def test_job_cannot_publish_new_file_after_stop_without_quorum(create_cluster):
     check_errno(0, os.rename, mount / "idle", mount / "frame")
 
 
+def test_stop_without_quorum_marks_no_rerun_and_its_marks_outlast_a_crash(create_cluster):
+    cluster = create_cluster(settings={"stop_timeout_seconds": 2, "crash_timeout_seconds": 600})
+    peer, _, mount = cluster.mounts
+    with contextlib.ExitStack() as stack:
+        for name in ("partial", "rerun"):
+            assert stack.enter_context(RemoteInterpreter(mount / name, "ab")).evaluate_expression(
+                "file.write(b'head') and os.close(os.dup(file.fileno()))") == "None"
+        (peer / "rerun").write_bytes(b"complete")
+        cluster.kill_nodes(0, 1)
+        time.sleep(3.5)  # Until its lease has ended, the node can log the losses itself.
+        stop_node(cluster, 2)
+        cluster.launch_nodes(2)
+        cluster.kill_nodes(2)
+        cluster.start()
+    check_no_new_name(mount / "partial")
+    check_errno(0, os.rename, mount / "rerun", mount / "frame")
+
+
 def test_job_cannot_publish_new_file_after_exit_of_removed_node(create_cluster):
     cluster = create_cluster(4, settings={"3:has_disk": False})
     path, pid = cluster.mounts[3] / "partial", cluster.get_pid(3)

@@ -74,8 +74,7 @@ class RequestDispatcher final : public fs::KernelCache {
   }
   Task<> PrepareUnlock(fs::InodeNumber inode) override { return holders_.PrepareUnlock(inode); }
   Task<> PrepareRemovalByPeer(fs::InodeNumber inode) override {
-    // The peer may rewrite the file, which the watchdog could not tell from its inode.
-    context_.state.crash_state.new_files.EraseRecord(inode);
+    handles_.RecordRequestOfPeer(inode);
     return holders_.GetNames().CommitBeforeRemovalByPeer(inode);
   }
   bool IsWrittenWithoutLock(fs::InodeNumber inode) const override {

@@ -279,7 +279,10 @@ void RestoreOpenFiles(OpenFileTable& table, const SavedFiles& saved) {
       table.FindFile(file.inode)->unflushed_blocks.AddUnknownBlocks(file.inode);
     }
   }
-  if (saved.pending_losses) table.GetPendingLosses() = *saved.pending_losses;
+  if (saved.pending_losses) {
+    // The table can have those of an earlier exit.
+    for (const auto& [inode, loss] : *saved.pending_losses) table.GetPendingLosses()[inode] = loss;
+  }
   table.GetRefusedInodes() = saved.refused_inodes;
   InterruptionBacklog& backlog = table.GetInterruptionBacklog();
   backlog.marking_incarnations = saved.marking_incarnations;

@@ -14,10 +14,7 @@ void HandleTable::CloseAllHandles(TaskScope& scope) {
     // A gateway keeps complete files open, and its clients repeat the writes that fail.
     const bool is_unfinished = file.mode.is_writable && IsNewFile(file.inode) &&
                                !context_.processes.IsGateway(file.opener_process_id);
-    // Only the watchdog's table omits the files that a peer may have rewritten.
-    CrashState& crash_state = context_.state.crash_state;
-    if (is_unfinished && !file.is_closing &&
-        (!crash_state.memory || crash_state.new_files.FindRecord(file.inode) != nullptr)) {
+    if (is_unfinished && !file.is_closing && !requested_inodes_.contains(file.inode)) {
       unmarked_inodes_.insert(file.inode);
     }
     closes.push_back(CloseHandle(
@@ -129,11 +126,20 @@ void HandleTable::RecordEmptyFile(fs::InodeNumber inode) {
 }
 
 void HandleTable::MirrorNewFile(fs::InodeNumber inode) {
-  if (IsNewFile(inode)) context_.state.crash_state.new_files.StoreRecord({inode});
+  if (!IsNewFile(inode)) return;
+  requested_inodes_.erase(inode);
+  context_.state.crash_state.new_files.StoreRecord({inode});
+}
+
+void HandleTable::RecordRequestOfPeer(fs::InodeNumber inode) {
+  if (IsNewFile(inode)) requested_inodes_.insert(inode);
+  context_.state.crash_state.new_files.EraseRecord(inode);
 }
 
 void HandleTable::RecordConfirmedContents(fs::InodeNumber inode) {
-  if (new_inodes_.erase(inode) > 0) context_.state.crash_state.new_files.EraseRecord(inode);
+  if (new_inodes_.erase(inode) == 0) return;
+  requested_inodes_.erase(inode);
+  context_.state.crash_state.new_files.EraseRecord(inode);
 }
 
 void HandleTable::RecordDiagnosticLog(fs::HandleId handle) {

@@ -76,7 +76,9 @@ class HandleTable {
   // Call these before the reply.
   void RecordEmptyFile(fs::InodeNumber inode);
   void RecordConfirmedContents(fs::InodeNumber inode);
-  // Call it after a write. A peer's request for X hides a new file from the watchdog until then.
+  // A peer that gets X may rewrite a new file, so no end without a lease marks that file until
+  // the next call of MirrorNewFile, which follows each write.
+  void RecordRequestOfPeer(fs::InodeNumber inode);
   void MirrorNewFile(fs::InodeNumber inode);
   // The new files to which CloseAllHandles has yet to give lost writes.
   const std::set<fs::InodeNumber>& GetUnmarkedFiles() const { return unmarked_inodes_; }
@@ -90,6 +92,7 @@ class HandleTable {
   SharedTable<HandleRecord>& records_ = context_.state.crash_state.handles;
   std::set<std::pair<fs::InodeNumber, fs::HandleId>> lockers_;  // Of RecordLock.
   std::set<fs::InodeNumber> new_inodes_;
+  std::set<fs::InodeNumber> requested_inodes_;  // Those of `new_inodes_` that a peer has requested.
   std::set<fs::InodeNumber> unmarked_inodes_;
   std::map<fs::HandleId, OpenFile>& files_ = context_.state.open_files;
   FileWriters writers_{context_.loop, context_.file_system, context_.processes};
