@@ -13,6 +13,7 @@ and moves the active controller off node 0. That copy ran 215 reproductions, 7 a
 | `load_slow_system_disk_stalls_cluster` | If node 2 was the active controller, it called a method that does not exist. | `AttributeError` when forced | It calls `wait_for_recovery`. |
 | `damage_removed_disk_drops_last_valid_copy` | It searched the disk image while the node was stopped. After `backfill_delay_seconds`, the intact disk was copied, and no damage remained. | 9 of 9 runs failed on saturated cores, and 0 of 15 afterwards. | It searches first. |
 | `stop_concurrently` in `test_orderly_stop.py` | `node stop` returns when the node has unlocked its pid file, which precedes the exit by a moment. | One failure under load, and one in each of its two tests with a delay of 0.7 s in `exit`. | It checks the lock at once, and waits for the exit. Keeping the lock until the exit could make a stop wait for a hung disk. |
+| `test_operator_trusts_the_only_copy_after_a_crash` | Between the two kills, substitutes copied from the second node, so no operator was needed. | One failure with 0.3 s between the kills | It pauses both nodes first. |
 | `pages_holder_stores_through_inherited_mapping` | The scan for mappers gave up after 2 s, so a former holder's store was accepted. | 4 of 13 runs failed, and 0 of 24 afterwards. | The scan ends only after 2 s without progress. |
 
 **The scan at a stop.** Two tests of `test_mount_views.py` once got `ENOTCONN`. That was not reproduced. It is what follows if the scan of the mount namespaces takes over 2 s.

@@ -162,6 +162,8 @@ def test_accept_loss_changes_nothing_in_a_degraded_cluster(cluster):
 def test_operator_trusts_the_only_copy_after_a_crash(create_cluster):
     cluster = create_cluster(5)
     files = publish_tree(cluster)
+    for index in (3, 4):
+        cluster.pause_node(index)  # Otherwise substitutes can copy from the node that dies last.
     cluster.kill_nodes(3, 4)
     cluster.launch_nodes(3)
     wait_until(lambda: "--trust-running-nodes" in
