@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/cluster_status.h"
 #include "cluster/controller/controller_term.h"
 #include "cluster/edits/map_edits.h"
 #include "cluster/edits/unverified_groups.h"
@@ -163,9 +164,16 @@ std::vector<std::string> ListUnverifiedNodes(const std::string& name, const Clus
     controller_count += node.is_controller;
   }
   const size_t answering_member_count = std::ranges::count_if(reports, &VoterReport::HasData);
-  const bool may_have_quorum =
-      controller_count > member_count / 2 && answering_member_count * 2 < member_count;
-  if (member_count < 3 || !may_have_quorum || !CanWriteWithoutOthers(map, names)) return {};
+  const auto may_have_quorum = [&](size_t count) {
+    return count >= 3 && controller_count > count / 2 && answering_member_count * 2 < count;
+  };
+  // A member records the store's growth up to a second late, so a backup can lack it.
+  const size_t grown_count = CountConsensusMembers(
+      std::ranges::count(map.nodes | std::views::values, true, &NodeRecord::is_controller),
+      member_count);
+  const bool may_have_written =
+      may_have_quorum(member_count) || (member_count > 1 && may_have_quorum(grown_count));
+  if (!may_have_written || !CanWriteWithoutOthers(map, names)) return {};
   return names;
 }
 

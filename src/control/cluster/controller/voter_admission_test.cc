@@ -109,7 +109,11 @@ TEST_F(AbsentControllerTest, RefusesRolledBackMemberWhoseWitnessesWereCutOff) {
   EXPECT_FALSE(MayVote());
 }
 
-// An expected failure: the reports equal those of the previous test.
+TEST_F(AbsentControllerTest, RefusesRolledBackMemberThatHasNotRecordedThirdVoter) {
+  EXPECT_FALSE(MayVoteWithSavedData("0", map_, /*member_count=*/2, reports_));
+}
+
+// An expected failure: the reports equal those of the previous two tests.
 TEST_F(AbsentControllerTest, AdmitsCurrentMemberAfterLeasesHaveLapsed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayVote()), "MayVote");
 }
