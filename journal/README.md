@@ -305,6 +305,10 @@ the [manual](../README.md#manual) describes the present.
 - [A test for the main thread that cannot finish its exit](2602-test-of-the-blocked-exit.md)
 - [Review of the tests that changed after aeee1c8e](2640-review-of-changed-tests.md)
 - [The checks of the last fixes](2072-proof-of-the-release.md)
+- [The test of a woken node raced with a relay](2073-woken-node-reached-controller-through-relay.md)
+- [Three seeds that show known issues](2724-three-seeds-of-known-issues.md)
+- [Tests that depended on timing or placement](2741-tests-that-depended-on-timing-or-placement.md)
+- [Tests that failed now and then](2760-tests-that-failed-now-and-then.md)
 
 ## Single bugs
 
@@ -373,6 +377,9 @@ the [manual](../README.md#manual) describes the present.
 - [An `execve` deadlocked with a peer's writer](2604-execve-deadlocked-with-a-writer.md)
 - [A peer opened a running program for writing just after its node had rejoined](2606-program-locks-return-after-a-rejoin.md)
 - [A closed lock or program was still busy on a peer during a restart](2605-closed-file-was-busy-during-a-restart.md)
+- [A node answered calls before it had locked its open files again](2074-a-rejoin-waits-for-the-locks-of-open-files.md)
+- [An NFS client's SQLite journal undid a peer's commits](2075-nfs-client-rolled-back-a-peers-commits.md)
+- [A slow scan of descriptors missed former holders](2740-slow-descriptor-scan-missed-former-holders.md)
 
 ### Controllers, membership and restores
 
@@ -465,6 +472,8 @@ the [manual](../README.md#manual) describes the present.
 - [File handles opened other files after a restore from below feature level 4](2551-file-handles-below-feature-level-4.md)
 - [A disk acknowledged writes of an epoch that it had not saved](2552-write-of-an-epoch-that-no-disk-had-saved.md)
 - [A restored etcd member with a removed id left no quorum](2555-restored-etcd-member-with-a-removed-id.md)
+- [A rolled-back controller voted because its backup knew only two voters](2078-backup-lacked-the-third-voter.md)
+- [A controller's own join kept its member from voting](2723-own-join-outdated-stop-record.md)
 
 ### Upgrades
 
@@ -605,6 +614,7 @@ the [manual](../README.md#manual) describes the present.
 - [A node that stores under 8 MiB/s kept exceeding 5 s](2554-write-buffers-of-a-very-slow-node.md)
 - [A merge alternated between two disks that could not hold its group](2557-merge-that-no-chosen-disk-could-hold.md)
 - [A late write revived a deleted block on the target of a resync](2550-resync-revived-a-deleted-block.md)
+- [A commit tried full groups for ever](2722-refused-block-never-waited-for-space.md)
 
 ### Mounts and commands
 
@@ -899,6 +909,12 @@ the [manual](../README.md#manual) describes the present.
 - [After a stop or an unmount, a job published its partial frame](2504-a-stop-left-no-mark.md)
 - [A failed attempt to make a lock name's release report a loss](2505-release-of-a-lock-name-hid-a-loss.md)
 - [After an earlier restart, a former holder's refused write was no loss](2506-earlier-fence-hid-a-refused-write.md)
+- [`cp` within a Samba share confirms a file that a crash has cut short (open)](2077-samba-does-not-synchronize-a-copy.md)
+- [A peer's `rename` overtook the report of a failed write](2700-failing-write-waits-for-its-report.md)
+- [The end of a crashed mount left some new files unmarked](2701-new-files-that-a-crash-did-not-report.md)
+- [A stop marks an open new file that lacks nothing](2702-the-marks-of-a-stop-stay.md)
+- [A stop without a quorum stored no mark](2703-stop-without-a-quorum-stored-no-mark.md)
+- [An append gave `EIO` at a fence although it was stored](2720-stored-append-failed-at-fence.md)
 
 ### Other
 
@@ -938,3 +954,6 @@ the [manual](../README.md#manual) describes the present.
 - [A parent in the cooperative cache refused its children](2603-parents-refused-their-children.md)
 - [Another thread's read let `shutil.move` publish a partial file](2070-another-threads-read-permitted-a-copy.md)
 - [A snapshot's deletion waited forever for a finished checkpoint](2071-a-checkpoint-missed-its-end.md)
+- [A new owner's `fchmod` of an open directory gave `EPERM` now and then](2076-refresh-of-an-owner-missed-a-cached-entry.md)
+- [A listing by the holder of X does not settle a directory's times (open)](2079-listing-under-x-settles-nothing.md)
+- [A snapshot's deletion still advanced a quiet directory's times](2721-cleaner-counted-as-writer.md)

@@ -1,5 +1,6 @@
 // The order of the times that different nodes report for a shared directory.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <random>
@@ -63,6 +64,20 @@ TEST_F(DirectoryTimeTest, SoleWriterReportsNoTimeBelowEstimateOfReader) {
     RunFor(200ms);
     EXPECT_EQ(GetModifyTime(index), settled_time);
   }
+}
+
+// An expected failure: the holder of X settles nothing, and a peer's request leaves it with IX.
+TEST_F(DirectoryTimeTest, TimeStaysAfterListingByNodeThatHasChangedMode) {
+  for (size_t index = 0; index < kNodeCount; ++index) AddEntry(index);
+  const fs::InodeNumber inode = Call(1, &PathClient::GetAttributes, "/shot").inode;
+  ASSERT_TRUE(RunTask(1, GetFileSystem(1).SetAttributes(inode, {.mode = 0700})));
+  RunFor(2s);
+  Call(1, &PathClient::Close, Call(1, &PathClient::Open, "/shot", O_RDONLY));
+  Call(1, &PathClient::ListDirectory, "/shot");
+  const Duration listed_time = GetModifyTime(1);
+  RunFor(1s);
+  const Duration peer_time = GetModifyTime(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(peer_time, listed_time), "peer_time");
 }
 
 TEST_F(DirectoryTimeTest, SoleWriterEndsEstimatesWhenItOpensDirectory) {
