@@ -24,7 +24,7 @@ A write is not held before the pages are dropped, because its caller's locks cou
 **What failed.** The first version recognized a stopped cluster by `ECONNREFUSED`, which no error of a call carries. Each `local down` with an open new file then took 5 s longer.
 
 **Tests.** `test_peer_cannot_rename_before_report_of_failed_write`, `test_mount_does_not_end_before_report_of_new_file` and `test_held_write_fails_without_confirmation`; `LostWriteTest.ConfirmationOfReportWaitsForSlowPeer` and `FenceAfterLeaseHasFilesOfEarlierReport`.
-The first was an expected failure that paused the reporter for good, which no bounded wait can pass. It now resumes the reporter after 1 s, and requires that the write has not returned by then.
+The first was an expected failure that paused the reporter for good, which no bounded wait can pass. It now resumes the reporter after 1 s, and requires that the write has not returned by then. Its old form stays as `test_peer_cannot_rename_before_late_report`.
 `test_job_that_outlives_its_mount_*` has lost its wait. The original script gives `EIO` for 6 of 6 frames.
 
 **Cost.** The first failing write to each file, and the end of a crashed mount with open new files, take up to a heartbeat and a round longer, which is 0.7 s. Without a quorum they take 5 s longer.

@@ -3,13 +3,14 @@
 import concurrent.futures
 import contextlib
 import os
+import select
 import signal
 import time
 from pathlib import Path
 
 import pytest
 
-from local_cluster import list_descendants, poll_until, wait_until
+from local_cluster import is_waiting_for_reply, list_descendants, poll_until, wait_until
 from remote_interpreter import RemoteInterpreter
 from test_lost_writes import (check_errno, check_no_new_name, expect_wrong_errno, list_lost_paths,
                               list_paths)
@@ -63,6 +64,19 @@ def test_peer_cannot_rename_before_report_of_failed_write(cluster):
         cluster.start_node(2)
 
 
+@expect_wrong_errno("the watchdog waits for its report only for 5 s")
+def test_peer_cannot_rename_before_late_report(cluster):
+    peer, _, mount = cluster.mounts
+    with RemoteInterpreter(mount / "partial", "wb") as writer:
+        assert writer.evaluate_expression("file.write(b'head') and os.fsync(file)") == "None"
+        try:
+            with crash_and_pause_reporter(cluster):
+                assert writer.evaluate_expression("file.write(b'tail')") == "ENOTCONN"
+                check_no_new_name(peer / "partial")
+        finally:
+            cluster.start_node(2)
+
+
 def test_mount_does_not_end_before_report_of_new_file(cluster):
     """A peer's read has committed the write, so the crash itself drops nothing."""
     with RemoteInterpreter(cluster.mounts[2] / "partial", "wb") as writer:
@@ -80,6 +94,8 @@ def test_held_write_fails_without_confirmation(cluster, starts_node):
         with crash_and_pause_reporter(cluster):
             writer.send_expression("file.write(bytes(500_000))")
             if starts_node:
+                wait_until(lambda: is_waiting_for_reply(writer.process.pid)
+                           or select.select([writer.process.stdout], [], [], 0)[0], interval=0.005)
                 cluster.start_node(2)
             result = writer.read_result()
             assert result == "ENOTCONN" or (starts_node and result == "EIO")
