@@ -309,6 +309,8 @@ the [manual](../README.md#manual) describes the present.
 - [Three seeds that show known issues](2724-three-seeds-of-known-issues.md)
 - [Tests that depended on timing or placement](2741-tests-that-depended-on-timing-or-placement.md)
 - [Tests that failed now and then](2760-tests-that-failed-now-and-then.md)
+- [Review of the tests that changed with entries 2073 to 2079 and 2700 to 2760](2080-review-of-the-changed-tests.md)
+- [The checks of entries 2073 to 2080 and 2700 to 2760](2081-checks-of-the-last-fixes.md)
 
 ## Single bugs
 
